@@ -8,7 +8,7 @@ use crate::{ExportError, render_block, sanitize_identifier};
 use itertools::Itertools;
 use metaroute_network::hash_text;
 use metaroute_policy::ir::{Member, Rank, Register};
-use metaroute_policy::{AbsentRank, ComponentId, Diagnostic, Program};
+use metaroute_policy::{AbsentRank, CommunityRange, ComponentId, Diagnostic, MemberPattern, Program};
 
 pub(crate) struct Encoding {
     /// The start of every global identifier of the generation.
@@ -17,22 +17,37 @@ pub(crate) struct Encoding {
     /// For each register, a unique BIRD identifier.
     names: Vec<String>,
     has_members: Vec<bool>,
+    /// The symbols that are communities, sorted.
+    communities: Vec<String>,
     pub(crate) layout: RankLayout,
 }
 
 impl Encoding {
-    /// `symbol_count` is the number of symbols in the policy and the network.
+    /// `symbols` are those of the policy and the network.
     pub(crate) fn new(
         program: &Program,
         registers: Vec<Register>,
-        symbol_count: u64,
+        symbols: &[String],
         generation: u32,
     ) -> Result<Self, Box<Diagnostic>> {
-        let layout = RankLayout::new(&program.components, compute_max_ranks(program, symbol_count)?)?;
+        let layout = RankLayout::new(&program.components, compute_max_ranks(program, symbols.len() as u64)?)?;
         let components = program.components.iter().enumerate();
         let names = components.map(|(id, component)| format!("{id}_{}", sanitize_identifier(&component.name)));
         let has_members = program.components.iter().map(|component| get_members(component).is_some()).collect();
-        Ok(Self { has_members, scope: format_scope(generation), registers, names: names.collect(), layout })
+        let communities = symbols
+            .iter()
+            .filter(|symbol| CommunityRange::parse_community(symbol).is_some())
+            .cloned()
+            .sorted()
+            .collect();
+        Ok(Self {
+            has_members,
+            communities,
+            scope: format_scope(generation),
+            registers,
+            names: names.collect(),
+            layout,
+        })
     }
 
     pub(crate) fn render_field_constants(&self) -> String {
@@ -85,6 +100,22 @@ impl Encoding {
             self.has_members[id].then(|| format!("bgp_large_community.delete([(MARK, {}, *)]);", get_member_field(id)));
         let additions = members.iter().map(|member| format!("bgp_large_community.add({});", render_member(id, member)));
         deletion.into_iter().chain(additions).collect()
+    }
+
+    /// Returns the set of the communities that stand for the matching members of register `id`, unless it is empty.
+    pub(crate) fn render_pattern(&self, id: ComponentId, pattern: &MemberPattern) -> Option<String> {
+        let items = match pattern {
+            MemberPattern::Integers(ranges) => {
+                let render_range =
+                    |&[first, last]: &[u64; 2]| format!("(MARK, {}, {first}..{last})", get_member_field(id));
+                ranges.iter().map(render_range).join(", ")
+            }
+            MemberPattern::Communities(_) => {
+                let matches = self.communities.iter().filter(|text| pattern.contains_symbol(text));
+                matches.map(|text| render_member(id, &Member::Symbol(text.as_str().into()))).join(", ")
+            }
+        };
+        (!items.is_empty()).then(|| format!("[{items}]"))
     }
 
     /// Returns the statement that loads a register's rank from the route into the variable `rank`.

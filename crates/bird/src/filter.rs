@@ -105,15 +105,15 @@ impl<'a> FilterWriter<'a> {
             }
             Statement::Update(update) => {
                 let register = self.encoding.registers[id];
-                let body = vec![render_update(id, update, register.max_rank)];
+                let body = vec![render_update(self.encoding, id, update)];
                 if register.absent.is_some() { vec![render_if(("rank != ABSENT".to_owned(), body))] } else { body }
             }
         }
     }
 }
 
-fn render_update(id: ComponentId, update: &Update, max_rank: Option<u64>) -> String {
-    let get_max_rank = || max_rank.expect("only insertions and removals update a sum of costs");
+fn render_update(encoding: &Encoding, id: ComponentId, update: &Update) -> String {
+    let get_max_rank = || encoding.registers[id].max_rank.expect("only insertions and removals update a sum of costs");
     match *update {
         Update::Map(ref pairs) => {
             let arms = pairs.iter().map(|(from, to)| format!("{from}: rank = {to}; "));
@@ -135,6 +135,9 @@ fn render_update(id: ComponentId, update: &Update, max_rank: Option<u64>) -> Str
             let body = render_block([format!("bgp_large_community.delete({member});\nrank = rank - {cost};")]);
             format!("if {member} ~ bgp_large_community then {body}")
         }
+        Update::RemoveMatching(ref pattern) => encoding
+            .render_pattern(id, pattern)
+            .map_or(String::new(), |set| format!("bgp_large_community.delete({set});")),
         Update::Exclude(ref member) => format!("if {} ~ bgp_large_community then reject;", render_member(id, member)),
     }
 }

@@ -71,17 +71,16 @@ impl<'a> Export<'a> {
     fn new(policy: &Policy, network: &'a Network, manifest: &mut Manifest) -> Result<Self, ExportError> {
         let (program, generation) = (&policy.program, manifest.generation.clone());
         let bindings = network.bind(program)?;
-        let (translator, symbol_count) =
-            (Translator::new(program, bindings.symbols()), bindings.symbols().len() as u64);
+        let translator = Translator::new(program, bindings.symbols());
         let encoding = stack::check_nesting(program)
-            .and_then(|()| Encoding::new(program, translator.list_registers(), symbol_count, generation.number))
+            .and_then(|()| Encoding::new(program, translator.list_registers(), bindings.symbols(), generation.number))
             .map_err(|diagnostic| {
                 ExportError::Inexpressible(Diagnostics { items: vec![*diagnostic], sources: policy.sources.clone() })
             })?;
         encoding::check_symbol_codes(bindings.symbols())?;
         addresses::check_prefixes(network)?;
         let link_attributes = program.attributes.iter().filter(|attribute| attribute.scope == Scope::Link);
-        let link_columns: Vec<_> = link_attributes.map(|attribute| attribute.name.as_str()).collect();
+        let link_columns: Vec<_> = link_attributes.filter_map(|attribute| attribute.get_column()).collect();
         let (router_numbers, links) =
             (manifest.assign_router_numbers(network), manifest.links.identify_links(network, &link_columns)?);
         Ok(Self {

@@ -44,6 +44,10 @@ impl FilterWriter<'_> {
             }
             Predicate::IsAbsent(register) => format!("{} = ABSENT", self.encoding.get_old_variable(*register)),
             Predicate::Has { member: Member::Integer(value), .. } if *value > u32::MAX.into() => false.to_string(),
+            Predicate::HasMatch { register, pattern } => {
+                let set = self.encoding.render_pattern(*register, pattern);
+                set.map_or(false.to_string(), |set| format!("old_communities ~ {set}"))
+            }
             Predicate::Has { register, member } => format!("{} ~ old_communities", render_member(*register, member)),
         }
     }

@@ -48,5 +48,6 @@ fn find_node<'a>(
     if is_match(node) {
         return Some((node, proof));
     }
-    node.children.iter().zip(&proof.children).find_map(|(child, proof)| find_node(child, proof, is_match))
+    let mut written = node.children.iter().zip(&proof.children).filter(|(child, _)| !child.is_generated());
+    written.find_map(|(child, proof)| find_node(child, proof, is_match))
 }

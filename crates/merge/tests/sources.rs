@@ -26,6 +26,12 @@ fn edits_whose_order_is_irrelevant_merge() {
         ("policy p = filter(h) {\n@}\n", ["", "  deny a\n", "  deny b\n"], "  deny a\n  deny b\n"),
         ("policy p = filter(h) {@}", ["", "deny a", "deny b"], "deny a deny b"),
         ("policy p = filter(h) { @ }", ["deny x", "deny a deny x", "deny x deny a"], "deny x deny a"),
+        ("let c = route.c has any [@]", ["1:1", "1:1, 2:*", "1:1, 3:3:3"], "1:1, 2:*, 3:3:3"),
+        (
+            "let t = { a: @ }",
+            ["set 1, b: insert 1:1", "set 2, b: insert 1:1", "set 1, b: insert 1:2"],
+            "set 2, b: insert 1:2",
+        ),
         ("let l = [@]", ["", "1.0.0.0/8", "2.0.0.0/8 le 9"], "1.0.0.0/8, 2.0.0.0/8 le 9"),
         ("let l = [@]", ["::/1, ::/2, ::/3", "::/1, ::/3", "::/1, ::/2"], "::/1"),
         ("let l = [\n@]", [" ::/1 # a\n", " ::/1, # a\n ::/2\n", " ::/1, # a\n ::/3\n"], " ::/1, # a\n ::/2,\n ::/3\n"),
@@ -235,4 +241,19 @@ fn a_file_with_too_many_lines_is_neither_split_nor_trusted() {
     assert!(SourceDiff::compute(&base, &local).is_truncated);
     let earlier = Comparison::from_sources(&base, &deployed).to_change_set();
     assert_eq!(Comparison::from_sources(&deployed, &local).take_reversals(&earlier, true).len(), 1);
+}
+
+#[test]
+fn as_set_files_merge_as_sets() {
+    for (name, texts, expected) in [
+        ("a.txt", ["# a\nAS1\nAS2\n", "# a\nAS1 # one\nAS2\nAS3\n", "# a\nAS2\nAS4\n"], "# a\nAS2\nAS4\nAS3\n"),
+        ("a.json", [r#"{"N": [1, 2]}"#, r#"{"N": [1, 2, 3]}"#, r#"{"N": [2]}"#], "{\"N\": [\n2,\n3\n]}\n"),
+    ] {
+        let root = format!("let members = asns(\"{name}\")");
+        let [base, local, deployed] = texts.map(|text| {
+            Sources::new("a.mr", [("a.mr".to_owned(), root.clone()), (name.to_owned(), text.to_owned())].into())
+        });
+        let merge = merge_sources(&base, &local, &deployed);
+        assert_eq!((merge.result.files[name].to_string().as_str(), merge.conflicts.len()), (expected, 0));
+    }
 }

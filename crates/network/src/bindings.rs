@@ -1,10 +1,10 @@
 //! The values of a policy's attributes in one state of a network.
 
 use crate::attributes::Attributes;
-use crate::declaration::parse_value;
+use crate::declaration::parse_cell;
 use crate::interner::Interner;
 use crate::{ArcId, Network, NetworkError, ProfileId, RouterId, normalize_unicode};
-use metaroute_policy::{ABSENT, Attribute, AttributeId, Diagnostic, Domain, Program, Scope, Value};
+use metaroute_policy::{ABSENT, Attribute, AttributeId, AttributeSource, Diagnostic, Domain, Program, Scope, Value};
 use std::{borrow::Cow, sync::Arc};
 
 /// The result of [`Network::bind`]. Every value fits its declaration.
@@ -86,21 +86,28 @@ impl Network {
         };
         let shared: Vec<_> = program.attributes.iter().map(find_column).collect();
         let mut values: Vec<_> = shared.iter().cloned().map(Option::unwrap_or_default).collect();
-        let unshared = program.attributes.iter().enumerate().filter(|&(id, _)| shared[id].is_none());
-        let list_attributes = |scope| unshared.clone().filter(move |pair| pair.1.scope == scope);
-        for (id, attribute) in list_attributes(Scope::Router) {
-            values[id] = binder.bind_column(attribute, &self.routers.attributes, &self.routers.profiles)?.into();
-        }
-        for (id, attribute) in list_attributes(Scope::Link) {
-            values[id] = binder.bind_column(attribute, &self.arcs.attributes, &self.arcs.profiles)?.into();
-        }
         let (profiles, profile_count) = (self.list_origin_profiles(), self.origins.attributes.profile_count());
-        for (id, attribute) in list_attributes(Scope::Origin) {
-            let column = binder.bind_column(attribute, &self.origins.attributes, &profiles)?;
-            let placeholder = column.first().copied().unwrap_or_else(|| binder.create_placeholder(&attribute.domain));
-            let mut by_profile = vec![placeholder; profile_count];
-            profiles.iter().zip(column).for_each(|(&profile, value)| by_profile[profile as usize] = value);
-            values[id] = by_profile.into();
+        for (scope, table, profiles) in [
+            (Scope::Router, &self.routers.attributes, &self.routers.profiles),
+            (Scope::Link, &self.arcs.attributes, &self.arcs.profiles),
+            (Scope::Origin, &self.origins.attributes, &profiles),
+        ] {
+            for (id, attribute) in program.attributes.iter().enumerate() {
+                let Some(name) = attribute.get_column().filter(|_| attribute.scope == scope && shared[id].is_none())
+                else {
+                    continue;
+                };
+                for (id, mut column) in (id..).zip(binder.bind_column(attribute, name, table, profiles)?) {
+                    if scope == Scope::Origin {
+                        let placeholder =
+                            column.first().copied().unwrap_or_else(|| binder.create_placeholder(&attribute.domain));
+                        let mut by_profile = vec![placeholder; profile_count];
+                        profiles.iter().zip(column).for_each(|(&profile, value)| by_profile[profile as usize] = value);
+                        column = by_profile;
+                    }
+                    values[id] = column.into();
+                }
+            }
         }
         let symbols = (0..binder.symbols.len() as u32).map(|id| binder.symbols.get_text(id).to_owned()).collect();
         Ok(Bindings { values, symbols, profile_count, warnings: binder.warnings })
@@ -133,6 +140,7 @@ fn has_same_names(old: &Program, new: &Program) -> bool {
 /// Whether two declarations give each cell the same value. That of a symbol depends on the whole program.
 fn has_same_values((old_program, old): (&Program, &Attribute), (program, new): (&Program, &Attribute)) -> bool {
     (old.scope, &old.name, &old.domain, old.is_optional) == (new.scope, &new.name, &new.domain, new.is_optional)
+        && (&old.source, &new.source) == (&AttributeSource::Cell, &AttributeSource::Cell)
         && match &new.domain {
             Domain::Integer { .. } => true,
             Domain::Enum(values) => {
@@ -151,61 +159,61 @@ struct Binder<'a> {
 }
 
 impl Binder<'_> {
-    /// Returns the value of `attribute` in each of `profiles`, parsing each distinct cell once.
+    /// Returns the value in each of `profiles` for each attribute of the column `name`, of which `attribute` is the first.
+    /// It parses each distinct cell once.
     fn bind_column(
         &mut self,
         attribute: &Attribute,
+        name: &str,
         table: &Attributes,
         profiles: &[ProfileId],
-    ) -> Result<Vec<Value>, NetworkError> {
-        let column = match table.require_column(&attribute.name) {
+    ) -> Result<Vec<Vec<Value>>, NetworkError> {
+        let count = if let AttributeSource::Item { count, .. } = attribute.source { count } else { 1 };
+        let column = match table.require_column(name) {
             Ok(column) => column,
-            Err(_) if profiles.is_empty() => return Ok(Vec::new()),
-            Err(problem) if attribute.is_optional => {
+            Err(_) if profiles.is_empty() => return Ok(vec![Vec::new(); count]),
+            Err(problem) if attribute.is_optional && attribute.source == AttributeSource::Cell => {
                 let message = format!("{attribute} is always absent: {}", table.locate_in_header(problem));
                 self.warnings.push(Diagnostic::warning(attribute.span, message));
-                return Ok(vec![ABSENT; profiles.len()]);
+                return Ok(vec![vec![ABSENT; profiles.len()]]);
             }
             Err(problem) => return Err(table.locate_in_header(problem)),
         };
-        let mut free_count = if let Domain::Symbol { capacity } = attribute.domain { capacity } else { 0 };
-        let mut cell_values = vec![None; table.cell_count()];
-        let mut values = Vec::with_capacity(profiles.len());
+        let capacity = if let Domain::Symbol { capacity } = attribute.domain { capacity } else { 0 };
+        let (program, mut symbols) = (self.program, foldhash::HashSet::default());
+        // The index in `cell_values` of the first value of each cell.
+        let (mut offsets, mut cell_values) = (vec![None; table.cell_count()], Vec::new());
+        let mut columns = (0..count).map(|_| Vec::with_capacity(profiles.len())).collect::<Vec<_>>();
         for &profile in profiles {
-            let cell_value = &mut cell_values[table.get_cell(profile, column) as usize];
-            if cell_value.is_none() {
-                let text = table.get_text(profile, column);
-                let result = parse_value(self.program, attribute, text, || {
-                    free_count = free_count.checked_sub(1)?;
-                    Some(self.intern_symbol(text).into())
-                });
-                *cell_value = Some(result.map_err(|problem| table.locate_in_profile(problem, profile))?);
-            }
-            values.extend(*cell_value);
+            let cell = table.get_cell(profile, column) as usize;
+            let offset = match offsets[cell] {
+                Some(offset) => offset,
+                None => {
+                    let offset = *offsets[cell].insert(cell_values.len());
+                    let intern_symbol = |text: &str| {
+                        let symbol = self.intern_symbol(text);
+                        symbols.insert(symbol);
+                        (symbols.len() as u64 <= capacity).then_some(symbol.into())
+                    };
+                    parse_cell(program, attribute, table.get_text(profile, column), intern_symbol, &mut cell_values)
+                        .map_err(|problem| table.locate_in_profile(problem, profile))?;
+                    offset
+                }
+            };
+            columns.iter_mut().zip(&cell_values[offset..]).for_each(|(column, &value)| column.push(value));
         }
-        self.warn_of_missing_symbols(attribute, &cell_values);
-        Ok(values)
+        for &(symbol, span) in
+            attribute.quoted_symbols.iter().filter(|&&(symbol, _)| !symbols.contains(&(symbol as u32)))
+        {
+            let message = format!("the network has no {attribute} {:?}", program.symbols[symbol as usize]);
+            self.warnings.push(Diagnostic::warning(span, message));
+        }
+        Ok(columns)
     }
 
     fn intern_symbol(&mut self, text: &str) -> u32 {
         let known = self.symbols.find(text.as_bytes()).or_else(|| self.program_symbols.get(text).copied());
         known.unwrap_or_else(|| self.symbols.intern(text.as_bytes()))
-    }
-
-    fn warn_of_missing_symbols(&mut self, attribute: &Attribute, cell_values: &[Option<Value>]) {
-        if attribute.quoted_symbols.is_empty() {
-            return;
-        }
-        let mut is_present = vec![false; self.symbols.len()];
-        cell_values
-            .iter()
-            .flatten()
-            .filter(|&&value| value != ABSENT)
-            .for_each(|&value| is_present[value as usize] = true);
-        for &(symbol, span) in attribute.quoted_symbols.iter().filter(|(symbol, _)| !is_present[*symbol as usize]) {
-            let message = format!("the network has no {attribute} {:?}", self.program.symbols[symbol as usize]);
-            self.warnings.push(Diagnostic::warning(span, message));
-        }
     }
 
     fn create_placeholder(&mut self, domain: &Domain) -> Value {

@@ -30,6 +30,10 @@ impl Context for ArcContext<'_> {
         self.program.prefix_lists[list].contains(&self.prefix)
     }
 
+    fn get_symbol(&self, symbol: Value) -> Option<&str> {
+        self.bindings.symbols().get(symbol as usize).map(String::as_str)
+    }
+
     fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
         self.program.prefix_lists[list].authorizes(&self.prefix, asn)
     }
@@ -59,6 +63,10 @@ impl Context for OriginContext<'_> {
 
     fn is_prefix_in(&self, list: PrefixListId) -> bool {
         self.program.prefix_lists[list].contains(&self.prefix)
+    }
+
+    fn get_symbol(&self, symbol: Value) -> Option<&str> {
+        self.bindings.symbols().get(symbol as usize).map(String::as_str)
     }
 
     fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {

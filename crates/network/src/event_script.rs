@@ -1,6 +1,6 @@
 //! Events files.
 
-use crate::declaration::parse_value;
+use crate::declaration::parse_cell;
 use crate::event::{CANARY_USAGE, split_word};
 use crate::text::{list_content_lines, read_text};
 use crate::{Event, Network, NetworkError, Problem, normalize_unicode};
@@ -199,12 +199,13 @@ fn validate_spellings(
 
 fn validate_assignments(program: &Program, scope: Scope, assignments: &[(String, String)]) -> Result<(), Problem> {
     for attribute in program.attributes.iter().filter(|attribute| attribute.scope == scope) {
-        let text = match assignments.iter().find(|(name, _)| name.eq_ignore_ascii_case(&attribute.name)) {
+        let Some(column) = attribute.get_column() else { continue };
+        let text = match assignments.iter().find(|(name, _)| name.eq_ignore_ascii_case(column)) {
             Some((_, text)) => text,
             None if scope == Scope::Link => continue,
             None => "",
         };
-        parse_value(program, attribute, text, || Some(0))?;
+        parse_cell(program, attribute, text, |_| Some(0), &mut Vec::new())?;
     }
     Ok(())
 }

@@ -192,13 +192,12 @@ impl<'a> Phase<'a> {
 /// Whether the same routers are live and the same arcs up, with the same values of the declared attributes.
 fn has_same_routers_and_links(old_model: &Model, new_model: &Model) -> bool {
     let (old, new) = (old_model.network(), new_model.network());
-    let mut attributes =
-        new_model.policy().program.attributes.iter().filter(|attribute| attribute.scope == Scope::Link);
+    let attributes = new_model.policy().program.attributes.iter().filter(|attribute| attribute.scope == Scope::Link);
+    let mut columns = attributes.filter_map(|attribute| attribute.get_column());
     let list_arcs = || 0..new.arc_count() as ArcId;
     (0..new.router_count() as RouterId).all(|router| old.is_router_live(router) == new.is_router_live(router))
         && list_arcs().all(|arc| old.is_arc_up(arc) == new.is_arc_up(arc))
-        && attributes.all(|attribute| {
-            list_arcs()
-                .all(|arc| old.get_link_attribute(arc, &attribute.name) == new.get_link_attribute(arc, &attribute.name))
+        && columns.all(|column| {
+            list_arcs().all(|arc| old.get_link_attribute(arc, column) == new.get_link_attribute(arc, column))
         })
 }

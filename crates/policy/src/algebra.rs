@@ -40,7 +40,7 @@ pub enum AlgebraKind {
     Scoped {
         condition: Condition,
     },
-    /// One child.
+    /// One child, and at the root the generated components that follow it.
     Filter {
         denials: Arc<Vec<Denial>>,
     },
@@ -61,6 +61,23 @@ impl Algebra {
             AlgebraKind::Scoped { .. } => "scoped",
             AlgebraKind::Filter { .. } => "filter",
             AlgebraKind::Union { .. } => "union",
+        }
+    }
+
+    /// Whether it is a component that the compiler has added.
+    pub fn is_generated(&self) -> bool {
+        matches!(&self.kind, AlgebraKind::Base { component, .. } if component.is_generated)
+    }
+
+    /// Returns the node of the component `id`, which the compiler has added.
+    pub(crate) fn from_generated(id: ComponentId, component: Component) -> Self {
+        let (name, span) = (Some(component.name.clone()), component.span);
+        Self {
+            kind: AlgebraKind::Base { constructor: "generated", component },
+            name,
+            span,
+            components: id..id + 1,
+            children: Vec::new(),
         }
     }
 

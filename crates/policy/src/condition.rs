@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
-use crate::{Action, Condition, Operand, Value};
+use crate::{Action, Condition, Operand, Operation, Span, Value};
 
 impl Condition {
     /// `not self`.
@@ -81,6 +81,51 @@ impl Action {
         Self::If {
             branches: branches.into_iter().map(B::into).chain(later_branches.iter().cloned()).collect(),
             otherwise,
+        }
+    }
+
+    /// Runs `steps` in order, without those that keep the weight.
+    pub(crate) fn build_steps(steps: impl IntoIterator<Item = Self>, span: Span) -> Self {
+        let mut steps = steps.into_iter().filter(|step| !step.is_keep()).collect_vec();
+        if steps.len() > 1 {
+            Self::Steps(steps.into())
+        } else {
+            steps.pop().unwrap_or(Self::Apply(Operation::Keep, span))
+        }
+    }
+
+    pub(crate) fn is_keep(&self) -> bool {
+        matches!(self, Self::Apply(Operation::Keep, _))
+    }
+
+    /// Whether both are the same operation, wherever it is written.
+    fn is_same_operation(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Apply(own, _), Self::Apply(other, _)) if own == other)
+    }
+
+    /// Returns the action that tests the same conditions, and has the result of `replace` for each operation or `do`.
+    /// It omits the branches that then make no difference.
+    pub(crate) fn replace_leaves(&self, replace: &mut impl FnMut(&Self) -> Self) -> Self {
+        match self {
+            Self::If { branches, otherwise } => {
+                let otherwise = otherwise.replace_leaves(replace);
+                let branches = branches.iter().map(|(test, action)| (test.clone(), action.replace_leaves(replace)));
+                let mut branches = branches.collect_vec();
+                while branches.pop_if(|(_, action)| action.is_same_operation(&otherwise)).is_some() {}
+                Self::build_first_match(branches, |branch| &branch.0, otherwise)
+            }
+            Self::Match { operand, arms, default } => {
+                let mut arms =
+                    arms.iter().map(|(value, action)| (*value, action.replace_leaves(replace))).collect_vec();
+                let default = default.as_ref().map(|action| action.replace_leaves(replace));
+                let usual = default.as_ref().unwrap_or_else(|| &arms[0].1).clone();
+                if arms.iter().all(|(_, action)| action.is_same_operation(&usual)) {
+                    return usual;
+                }
+                arms.retain(|(_, action)| default.is_none() || !action.is_same_operation(&usual));
+                Self::Match { operand: *operand, arms: arms.into(), default: default.map(Arc::new) }
+            }
+            Self::Steps(_) | Self::Apply(..) => replace(self),
         }
     }
 

@@ -15,6 +15,10 @@ pub trait Context {
     fn is_origin_authorized(&self, list: PrefixListId, _asn: Value) -> bool {
         unreachable!("the context has no prefix to look up in the VRP table {list}")
     }
+    /// The text of a symbol. The default suits a program that matches no community against a pattern.
+    fn get_symbol(&self, symbol: Value) -> Option<&str> {
+        unreachable!("the context has no text for the symbol {symbol}")
+    }
     /// The rules whose conditions can hold, in the list that starts with `first_condition`; `None` for all.
     fn select_rules(&self, _first_condition: &Condition) -> Option<RuleIndexes> {
         None
@@ -119,6 +123,9 @@ impl Program {
                 comparison.evaluate(self.components[*id].measure_value(&weight.0[*id]), operand.evaluate(context))
             }
             Condition::RouteHas(id, operand) => weight.0[*id].has_member(operand.evaluate(context)),
+            Condition::RouteMatches(id, pattern) => weight.0[*id]
+                .list_members()
+                .any(|member| pattern.contains_value(member, |symbol| context.get_symbol(symbol))),
         }
     }
 
@@ -155,7 +162,7 @@ impl Program {
             Action::Apply(operation, span) => {
                 // Ranking a whole set takes linear time, so only the tag that can change is counted.
                 let rank_value = |value: &ComponentValue| match operation {
-                    Operation::Keep => 0,
+                    Operation::Keep | Operation::RemoveMatching(_) => 0,
                     Operation::Insert(tag) | Operation::Remove(tag) => {
                         let tag = tag.evaluate(context);
                         if value.has_member(tag) { component.kind.get_member_cost(tag) } else { 0 }
@@ -200,6 +207,9 @@ fn apply_operation(
         (Operation::Multiply { operand, scale }, Scalar(scalar), _) => *scalar = *scalar * read(operand) / scale,
         (Operation::Insert(operand), Set(members), _) => _ = members.insert(read(operand)),
         (Operation::Remove(operand), Set(members), _) => _ = members.remove(&read(operand)),
+        (Operation::RemoveMatching(pattern), Set(members), _) => {
+            members.retain(|&member| !pattern.contains_value(member, |symbol| context.get_symbol(symbol)))
+        }
         (
             Operation::Prepend { operand, count, allows_repeat },
             Sequence(members),

@@ -58,7 +58,7 @@ impl Component {
 impl Program {
     /// A weight as text, such as `class=peer regions={r01, r02} hops=3`.
     pub fn format_weight(&self, weight: &Weight, symbols: &[impl AsRef<str>]) -> String {
-        let pairs = self.components.iter().zip(&weight.0);
+        let pairs = self.components.iter().zip(&weight.0).filter(|(component, _)| !component.is_generated);
         let mut fields =
             pairs.map(|(component, value)| format!("{}={}", component.name, component.format_value(value, symbols)));
         crate::sanitize::escape_controls(&fields.join(" "))

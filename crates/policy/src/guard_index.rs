@@ -85,6 +85,10 @@ impl<C: Context> Context for (&GuardIndex, &C) {
         self.1.is_origin_authorized(list, asn)
     }
 
+    fn get_symbol(&self, symbol: Value) -> Option<&str> {
+        self.1.get_symbol(symbol)
+    }
+
     fn select_rules(&self, first_condition: &Condition) -> Option<RuleIndexes> {
         let list = self.0.lists.get(&std::ptr::from_ref(first_condition).addr())?;
         (list.index.get().is_some() || list.scan_count.fetch_add(1, Ordering::Relaxed) >= MAX_SCAN_COUNT)

@@ -32,5 +32,7 @@ pub const MAX_TAG_COST: u64 = u32::MAX as u64;
 pub const MAX_SCALE: u64 = 1_000_000_000;
 /// The `max_length` of a sequence.
 pub const MAX_SEQUENCE_LENGTH: u64 = 1024;
+/// The number of items in a cell of a `set_of` or `sequence_of` attribute.
+pub const MAX_ITEM_COUNT: u64 = 255;
 /// The number of diagnostics after which compilation stops.
 pub const MAX_DIAGNOSTIC_COUNT: usize = 50;

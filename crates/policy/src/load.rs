@@ -41,7 +41,11 @@ pub(crate) enum FileKind {
     Module,
     PrefixList,
     Vrps,
+    AsSet,
 }
+
+/// The function whose argument is the path of a [`FileKind::AsSet`].
+pub(crate) const AS_SET_FUNCTION: &str = "asns";
 
 /// The conditions whose first argument is the path of a [`FileKind::Vrps`].
 pub(crate) const RPKI_CONDITIONS: [&str; 3] = ["rpki_valid", "rpki_invalid", "rpki_not_found"];
@@ -53,7 +57,7 @@ impl FileKind {
     fn list_extensions(self) -> &'static [&'static str] {
         match self {
             Self::Module => &[".mr"],
-            Self::PrefixList => &[".txt", ".json"],
+            Self::PrefixList | Self::AsSet => &[".txt", ".json"],
             Self::Vrps => &[".csv", ".json"],
         }
     }
@@ -71,6 +75,7 @@ impl FileKind {
                 Ok((Result::as_ref(&export)?.text.clone(), Some(export)))
             }
             Self::PrefixList if is_json(name) => bgpq4::parse_prefix_list(&text).map(|_| (text, None)),
+            Self::AsSet if is_json(name) => crate::AsSet::parse(name, &text).map(|_| (text, None)),
             _ => Ok((text, None)),
         }
     }
@@ -419,7 +424,7 @@ fn find_dependencies(name: &str, text: &str) -> Dependencies {
     dependencies
 }
 
-/// Yields the path, key and use of each file named by `import`, `prefixes` and [`RPKI_CONDITIONS`]. Works on tokens, so
+/// Yields the path, key and use of each file named by `import`, `prefixes`, `asns` and [`RPKI_CONDITIONS`]. Works on tokens, so
 /// syntax errors do not hide any. Only the text before a string that looks like a path is split into tokens.
 pub(crate) fn list_paths<'a>(name: &str, text: &'a str) -> impl Iterator<Item = (&'a str, String, FileKind)> {
     let (mut offset, mut previous_end) = (0, 0);
@@ -453,6 +458,7 @@ fn find_path_kind(text: &str) -> Option<FileKind> {
     match tokens.fold(["", ""], |previous, (_, text)| [previous[1], text]) {
         [_, word] if word.eq_ignore_ascii_case("import") => Some(FileKind::Module),
         [word, "("] if word.eq_ignore_ascii_case("prefixes") => Some(FileKind::PrefixList),
+        [word, "("] if word.eq_ignore_ascii_case(AS_SET_FUNCTION) => Some(FileKind::AsSet),
         [word, "("] if RPKI_CONDITIONS.iter().any(|name| word.eq_ignore_ascii_case(name)) => Some(FileKind::Vrps),
         _ => None,
     }

@@ -7,7 +7,7 @@ use metaroute_csv::is_invisible;
 use crate::SourceText;
 use crate::diagnostic::DiagnosticSink;
 use crate::load::FileKind;
-use crate::registry::{VrpTable, bgpq4, is_json};
+use crate::registry::{AsSet, VrpTable, bgpq4, is_json};
 use crate::syntax::ast::{Module, PrefixEntry};
 use crate::syntax::lexer::Lexer;
 use crate::syntax::{LineBlocks, Parser, PrefixEntries, SyntaxSize};
@@ -28,6 +28,7 @@ pub(crate) enum FileContent {
     Module(Module),
     PrefixList(Arc<PrefixEntries>),
     Vrps(Arc<VrpTable>),
+    AsSet(AsSet),
 }
 
 impl ParsedFile {
@@ -41,6 +42,7 @@ impl ParsedFile {
         get_or_build(&(kind, is_json(path), text), || {
             let result = match kind {
                 FileKind::Vrps => Self::parse_vrps(path, text),
+                FileKind::AsSet => Self::parse_as_set(path, text),
                 FileKind::PrefixList if is_json(path) => Self::parse_bgpq4_list(text),
                 _ => {
                     let mut diagnostics = DiagnosticSink::default();
@@ -88,6 +90,12 @@ impl ParsedFile {
             defect: list.defect,
             semicolon_offset: None,
         })
+    }
+
+    fn parse_as_set(path: &str, text: &SourceText) -> Result<Self, String> {
+        let set = AsSet::parse(path, &text.get_range(0..text.len()))?;
+        let size = SyntaxSize::from_prefix_count(set.asns.len());
+        Ok(Self { content: Ok(FileContent::AsSet(set)), size, defect: None, semicolon_offset: None })
     }
 
     fn parse_vrps(path: &str, text: &SourceText) -> Result<Self, String> {

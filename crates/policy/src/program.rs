@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PrefixList, Span};
+use crate::{MemberPattern, PrefixList, Span};
 
 /// An integer, an index into the symbol table (enum values and symbols), or [`ABSENT`].
 pub type Value = u64;
@@ -61,14 +61,48 @@ pub enum Scope {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Attribute {
     pub scope: Scope,
-    /// The column name, in lower case.
+    /// In lower case. See [`Self::get_column`].
     pub name: String,
+    pub source: AttributeSource,
     pub domain: Domain,
     pub is_optional: bool,
     /// The declaration, or the first use of `router.name`.
     pub span: Span,
     /// The quoted symbols that the policy uses as values of this attribute, each with its first use.
     pub quoted_symbols: Vec<(Value, Span)>,
+}
+
+/// Where a network has the values of an attribute.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AttributeSource {
+    /// The cell of the column that has its name.
+    Cell,
+    /// One item of a cell that lists at most `count`, or absent if it has fewer. The attributes for the items of one
+    /// column are consecutive. The items of a set are sorted and distinct.
+    Item { column: String, index: usize, count: usize, is_set: bool },
+}
+
+impl Attribute {
+    /// Returns the built-in `router.name`, which is first used at `span`.
+    pub(crate) fn from_router_name(span: Span) -> Self {
+        Self {
+            scope: Scope::Router,
+            name: "name".to_owned(),
+            source: AttributeSource::Cell,
+            domain: Domain::Symbol { capacity: u32::MAX.into() },
+            is_optional: false,
+            span,
+            quoted_symbols: Vec::new(),
+        }
+    }
+
+    /// Returns the name of its column, unless an earlier attribute stands for that.
+    pub fn get_column(&self) -> Option<&str> {
+        match &self.source {
+            AttributeSource::Cell => Some(&self.name),
+            AttributeSource::Item { column, index, .. } => (*index == 0).then_some(column),
+        }
+    }
 }
 
 /// A set of values.
@@ -86,6 +120,15 @@ pub enum Domain {
     },
 }
 
+impl Domain {
+    /// The symbols that are the text of a community or a large community. No `symbol(N)` has this capacity.
+    pub const COMMUNITY: Self = Self::Symbol { capacity: crate::limits::MAX_INTEGER };
+
+    pub fn is_community(&self) -> bool {
+        *self == Self::COMMUNITY
+    }
+}
+
 /// The possible members of a tag set or sequence.
 ///
 /// An integer or enum member may come from any attribute whose domain lies within `domain`. A symbol
@@ -93,7 +136,7 @@ pub enum Domain {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct MemberDomain {
     pub domain: Domain,
-    /// The attribute that `domain` was taken from. Always present for symbols.
+    /// The attribute that `domain` was taken from. Always present for symbols, and never for communities.
     pub attribute: Option<AttributeId>,
 }
 
@@ -106,6 +149,8 @@ pub struct Component {
     pub kind: ComponentKind,
     /// How the weight `absent` ranks, if the component is optional.
     pub absent: Option<AbsentRank>,
+    /// The compiler has added it. It changes no router's selection, and reports omit it.
+    pub is_generated: bool,
     /// Contains only `Set`, `SetMembers`, `Clear` and `Prohibit`, and never reads the route.
     pub originate: Action,
     pub extend: Action,
@@ -205,6 +250,8 @@ pub enum Operation {
     },
     Insert(Operand),
     Remove(Operand),
+    /// Removes each matching tag from a set in which no tag has a cost.
+    RemoveMatching(MemberPattern),
     /// Prepends `operand` `count` times. A length over `max_length` is prohibited; a count of 0 is `Keep`.
     Prepend {
         operand: Operand,
@@ -231,6 +278,8 @@ pub enum Condition {
     RouteCompare(ComponentId, Comparison, Operand),
     /// False if the weight or the operand is absent.
     RouteHas(ComponentId, Operand),
+    /// Whether any member of the tag set or sequence matches.
+    RouteMatches(ComponentId, MemberPattern),
 }
 
 /// What a condition reads.
@@ -288,7 +337,7 @@ impl Operation {
                 visit(count, true);
             }
             SetMembers(members) => members.iter_mut().for_each(|member| visit(member, false)),
-            Keep | Prohibit | Clear | Map(_) => {}
+            Keep | Prohibit | Clear | Map(_) | RemoveMatching(_) => {}
         }
     }
 }
@@ -321,6 +370,11 @@ impl ComponentKind {
                 !matches!(members.domain, Domain::Integer { .. })
             }
         }
+    }
+
+    /// Whether this is a tag set in which no tag has a cost.
+    pub fn is_unranked_set(&self) -> bool {
+        matches!(self, Self::Tags { costs, default_cost: 0, .. } if costs.iter().all(|&(_, cost)| cost == 0))
     }
 
     /// The cost of `member` in a tag set; 0 for other kinds.

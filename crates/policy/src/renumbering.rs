@@ -89,7 +89,7 @@ pub(crate) trait Renumbering {
             |operands: &[Condition]| operands.iter().map(|operand| self.map_condition(operand)).collect();
         match *condition {
             _ if self.keeps_ids() => condition.clone(),
-            Condition::Constant(value) => Condition::Constant(value),
+            Condition::Constant(_) | Condition::RouteMatches(..) => condition.clone(),
             Condition::Not(ref operand) => Condition::Not(self.map_condition(operand).into()),
             Condition::All(ref operands) => Condition::All(map_operands(operands)),
             Condition::Any(ref operands) => Condition::Any(map_operands(operands)),

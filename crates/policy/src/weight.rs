@@ -33,6 +33,16 @@ impl ComponentValue {
             Self::Absent | Self::Scalar(_) => false,
         }
     }
+
+    /// Yields the members of a set or sequence.
+    pub fn list_members(&self) -> impl Iterator<Item = Value> {
+        let (set, sequence) = match self {
+            Self::Set(members) => (Some(members), None),
+            Self::Sequence(members) => (None, Some(members)),
+            Self::Absent | Self::Scalar(_) => (None, None),
+        };
+        set.into_iter().flatten().chain(sequence.into_iter().flatten()).copied()
+    }
 }
 
 impl Component {

@@ -97,7 +97,11 @@ fn find_culprit(policy: &Policy, violation: &Violation, last: ComponentId) -> Cu
             program.extend_component(component, &violation.weights[0], &violation.to_context(program)).ok()?;
         nodes.iter().all(|node| node.span != span).then_some(Culprit { component, span })
     };
-    (0..=last).rev().find_map(find_action).expect("an operator generates actions only after a component that extends")
+    (0..=last)
+        .rev()
+        .filter(|&id| !program.components[id].is_generated)
+        .find_map(find_action)
+        .expect("an operator generates actions only after a component that extends")
 }
 
 fn get_domain(program: &Program, operand: Operand) -> &Domain {

@@ -148,6 +148,7 @@ fn build_derivation(policy: &Policy, algebra: &Algebra, proof: &Proof) -> Deriva
             .children
             .iter()
             .zip(&proof.children)
+            .filter(|(child, _)| !child.is_generated())
             .map(|(child, proof)| build_derivation(policy, child, proof))
             .collect(),
     }

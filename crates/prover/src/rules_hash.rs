@@ -12,11 +12,13 @@ impl Hash for Layout<'_> {
         let Self { program, probes, insertions, activations } = self;
         let Program { attributes, symbols, prefix_lists: _, components, denials } = program;
         (probes, insertions, activations, symbols.len(), attributes.len(), denials.len()).hash(state);
-        for Attribute { scope, name, domain, is_optional, span: _, quoted_symbols } in attributes {
+        // A pattern reads the text of a community.
+        symbols.iter().enumerate().filter(|(_, symbol)| symbol.contains(':')).for_each(|entry| entry.hash(state));
+        for Attribute { scope, name, source: _, domain, is_optional, span: _, quoted_symbols } in attributes {
             (scope, name, domain, is_optional, quoted_symbols.len()).hash(state);
             quoted_symbols.iter().for_each(|(symbol, _)| symbol.hash(state));
         }
-        for Component { name: _, span: _, kind, absent, originate, extend } in components {
+        for Component { name: _, span: _, kind, absent, is_generated: _, originate, extend } in components {
             (kind, absent).hash(state);
             hash_action(originate, state);
             hash_action(extend, state);

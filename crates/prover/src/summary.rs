@@ -61,7 +61,9 @@ pub(crate) fn reads_components(condition: &Condition, components: &Range<Compone
         Condition::All(operands) | Condition::Any(operands) => {
             operands.iter().any(|operand| reads_components(operand, components))
         }
-        Condition::RouteCompare(id, ..) | Condition::RouteHas(id, _) => components.contains(id),
+        Condition::RouteCompare(id, ..) | Condition::RouteHas(id, _) | Condition::RouteMatches(id, _) => {
+            components.contains(id)
+        }
         Condition::Authorizes(_, metaroute_policy::Source::Route(id)) => components.contains(id),
         _ => false,
     }
@@ -69,7 +71,7 @@ pub(crate) fn reads_components(condition: &Condition, components: &Range<Compone
 
 /// Summarizes the actions of one component.
 pub(crate) struct Summarizer<'a> {
-    program: &'a Program,
+    pub program: &'a Program,
     id: ComponentId,
     component: &'a Component,
     /// The components of the sub-expression. Any other counts as part of the link.
@@ -81,18 +83,14 @@ pub(crate) struct Summarizer<'a> {
 impl<'a> Summarizer<'a> {
     pub(crate) fn new(program: &'a Program, id: ComponentId, scope: Range<ComponentId>) -> Self {
         let component = &program.components[id];
-        let (values, is_unranked_set) = match &component.kind {
-            ComponentKind::Ranked(values) => (values.as_slice(), false),
-            ComponentKind::Tags { costs, default_cost: 0, .. } => (&[][..], costs.iter().all(|&(_, cost)| cost == 0)),
-            _ => (&[][..], false),
-        };
+        let values = if let ComponentKind::Ranked(values) = &component.kind { values.as_slice() } else { &[] };
         Self {
             program,
             id,
             component,
             scope,
             ranks_by_value: values.iter().copied().zip(0..).collect(),
-            is_unranked_set,
+            is_unranked_set: component.kind.is_unranked_set(),
         }
     }
 
@@ -235,7 +233,9 @@ impl<'a> Summarizer<'a> {
             Operation::Prepend { .. } => {
                 (matches!(self.component.kind, ComponentKind::Sequence { is_simple: false, .. }), true, false)
             }
-            Operation::Insert(_) | Operation::Remove(_) => (self.is_unranked_set, false, true),
+            Operation::Insert(_) | Operation::Remove(_) | Operation::RemoveMatching(_) => {
+                (self.is_unranked_set, false, true)
+            }
             Operation::Clear
             | Operation::Set(_)
             | Operation::SetMembers(_)
@@ -279,6 +279,7 @@ impl<'a> Summarizer<'a> {
             | Operation::Maximum(_)
             | Operation::Multiply { .. }
             | Operation::Insert(_)
+            | Operation::RemoveMatching(_)
             | Operation::Prepend { .. } => Effect::NeverImproves,
         };
         if self.component.absent.is_some() { if_present.max(Effect::NeverImproves) } else { if_present }

@@ -62,6 +62,10 @@ impl Context for Label<'_> {
         }
     }
 
+    fn get_symbol(&self, symbol: Value) -> Option<&str> {
+        self.program.symbols.get(symbol as usize).map(String::as_str)
+    }
+
     fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
         match self.assumed_data {
             Some(data) => data.authorized_origins.contains(&(list, asn)),

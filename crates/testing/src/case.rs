@@ -23,6 +23,11 @@ impl RandomCase {
     pub fn new(seed: u64) -> Self {
         let mut rng = create_rng(seed);
         let scale = [Scale::Medium, Scale::Large, Scale::Small][rng.random_range(0..9) / 4];
+        let scale = if seed % 8 == 7 { Scale::Bgp } else { scale };
+        Self::from_scale(rng, scale)
+    }
+
+    pub fn from_scale(mut rng: TestRng, scale: Scale) -> Self {
         let (schema, shape) = (Schema::from_scale(scale), NetworkShape::generate(&mut rng));
         let source = generate_policy(rng.random(), scale, Safety::Accepted);
         let files = generate_network(&mut rng, &schema, shape);

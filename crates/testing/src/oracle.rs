@@ -66,6 +66,21 @@ impl Oracle {
         assert_eq!(Totals { route_change_count: 0, class_count: 0, ..totals.clone() }, self.compute_totals());
     }
 
+    /// Asserts that each extension of each selected route ranks worse than it, or is prohibited.
+    #[track_caller]
+    pub fn assert_ranks_rise(&self, program: &Program) {
+        let (network, bindings) = (&self.network, &self.network.bind(program).unwrap());
+        for (arc, destination) in itertools::iproduct!(0..network.arc_count() as ArcId, network.list_destinations()) {
+            let Some(route) = self.get_route(network.get_sender(arc), destination) else { continue };
+            let context = ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) };
+            let extension = program.extend(&route.weight, &context).ok();
+            assert!(
+                extension.iter().all(|weight| program.compare(weight, &route.weight).is_gt()),
+                "{route:?} to {extension:?}"
+            );
+        }
+    }
+
     /// The arcs from `router` to the origin; `None` if it has no route.
     pub fn get_path(&self, router: RouterId, destination: DestinationId) -> Option<Vec<ArcId>> {
         let get_next_arc = |&arc: &ArcId| self.get_route(self.network.get_sender(arc), destination)?.arc;

@@ -5,8 +5,8 @@ use super::set_table::MemberIndex;
 use super::steps::Bits;
 use super::usage::Usage;
 use itertools::Itertools;
-use metaroute_policy::AbsentRank;
 use metaroute_policy::ir::{Member, OriginRange, Rank, Register};
+use metaroute_policy::{AbsentRank, MemberPattern};
 
 /// Where one register is stored, and its codes, of which a smaller one is better.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -28,6 +28,7 @@ pub(super) struct Field {
     /// The members that a route carries, and those that a condition names unless one reads all. Both are sorted.
     pub(super) members: Vec<Member>,
     pub(super) tested_members: Option<Vec<Member>>,
+    pub(super) tested_patterns: Vec<MemberPattern>,
     pub(super) set: SetEncoding,
 }
 
@@ -67,6 +68,7 @@ impl Field {
             dictionary,
             members: members.tracked.clone(),
             tested_members: members.tested.clone(),
+            tested_patterns: members.tested_patterns.clone(),
             ..Self::default()
         }
     }

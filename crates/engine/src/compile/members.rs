@@ -4,8 +4,8 @@ use super::functions::Functions;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, RouterId};
-use metaroute_policy::ComponentId;
 use metaroute_policy::ir::{Member, Statement, Update};
+use metaroute_policy::{ComponentId, MemberPattern};
 
 /// With fewer excluded members than this, all are tracked. That takes at most one word.
 pub(super) const MIN_REDUNDANT_COUNT: usize = 64;
@@ -15,6 +15,8 @@ pub(super) struct Members {
     pub(super) tracked: Vec<Member>,
     /// Those that a condition names, unless one reads all. Sorted.
     pub(super) tested: Option<Vec<Member>>,
+    /// Those that a condition matches the members against. Sorted.
+    pub(super) tested_patterns: Vec<MemberPattern>,
     /// Whether some link inserts or removes a tracked member.
     pub(super) is_dynamic: bool,
     /// Whether members are inserted for their cost or to exclude repeats, which most links then do.
@@ -27,6 +29,9 @@ impl Members {
     pub(super) fn new(register: ComponentId, network: &Network, functions: &Functions) -> Self {
         let tests = functions.parts.iter().flat_map(|part| &part.usage.tested).filter(|(id, _)| *id == register);
         let tested: Option<HashSet<_>> = tests.map(|(_, member)| member.as_ref()).collect();
+        let patterns =
+            functions.parts.iter().flat_map(|part| &part.usage.tested_patterns).filter(|(id, _)| *id == register);
+        let tested_patterns = patterns.map(|(_, pattern)| pattern.clone()).sorted_unstable().dedup().collect_vec();
         let (usage, originated) = (&functions.parts[register].usage, &functions.origin_ranges[register]);
         let changes = usage.inserted.iter().chain(&usage.removed);
         let costed: HashSet<_> = changes.filter_map(|(member, &cost)| (cost > 0).then_some(member)).collect();
@@ -37,17 +42,17 @@ impl Members {
         }
         let is_observed = |member: &&Member| {
             tested.as_ref().is_none_or(|tested| [tested, &costed, &excluded].iter().any(|set| set.contains(member)))
+                || tested_patterns.iter().any(|pattern| member.matches_pattern(pattern))
         };
         let assigned = usage.assigned.iter().chain(originated.members.keys());
         let tracked =
             assigned.chain(usage.inserted.keys()).filter(is_observed).cloned().sorted_unstable().dedup().collect_vec();
         let assigned_ranks = usage.assignments.iter().filter_map(|(rank, _)| rank.as_ref()).chain(&originated.ranks);
         Self {
-            is_dynamic: tracked
-                .iter()
-                .any(|member| usage.inserted.contains_key(member) || usage.removed.contains_key(member)),
+            is_dynamic: tracked.iter().any(|member| usage.inserted.contains_key(member) || usage.can_remove(member)),
             is_path: !costed.is_empty() || !excluded.is_empty(),
             tracked,
+            tested_patterns,
             tested: tested.map(|tested| tested.into_iter().cloned().sorted_unstable().collect()),
             max_cost: assigned_ranks.max().unwrap_or(&0) + usage.inserted.values().sum::<u64>(),
         }

@@ -2,8 +2,8 @@
 
 use super::field::{Field, SetEncoding};
 use super::{Bits, Layout, PrefixTests, Stage, Test, TestKind};
-use metaroute_policy::Fact;
 use metaroute_policy::ir::{Member, OriginAs, Predicate, Rank};
+use metaroute_policy::{Fact, MemberPattern};
 
 impl Layout {
     pub(crate) fn lower_predicate(&self, predicate: &Predicate, prefix_tests: &mut PrefixTests) -> Test {
@@ -25,6 +25,7 @@ impl Layout {
             Predicate::RankIn { register, min, max } => fields[register].test_range(stage, min, max),
             Predicate::IsAbsent(register) => fields[register].test_presence(stage).negate(),
             Predicate::Has { register, ref member } => fields[register].test_member(stage, member),
+            Predicate::HasMatch { register, ref pattern } => fields[register].test_pattern(stage, pattern),
         }
     }
 
@@ -37,6 +38,9 @@ impl Layout {
             Predicate::All(operands) => Predicate::all(operands.iter().map(weaken)),
             Predicate::Any(operands) => Predicate::any(operands.iter().map(weaken)),
             Predicate::Has { register, member } if !self.fields[*register].can_test(member) => {
+                Predicate::Constant(result)
+            }
+            Predicate::HasMatch { register, pattern } if !self.fields[*register].tested_patterns.contains(pattern) => {
                 Predicate::Constant(result)
             }
             Predicate::Authorizes(_, OriginAs::Member(register)) if self.fields[*register].tested_members.is_some() => {
@@ -66,6 +70,16 @@ impl Field {
 
     fn test_codes(&self, stage: Stage, min: u64, max: u64) -> Test {
         TestKind::InRange { stage, bits: self.bits(), min, max }.into()
+    }
+
+    fn test_pattern(&self, stage: Stage, pattern: &MemberPattern) -> Test {
+        let matches = (0..).zip(&self.members).filter(|(_, member)| member.matches_pattern(pattern));
+        match self.set {
+            SetEncoding::Interned(bits) if matches.clone().next().is_some() => {
+                TestKind::HasMember { stage, bits, members: matches.map(|(index, _)| index).collect() }.into()
+            }
+            _ => Test::any(matches.map(|(_, member)| self.test_member(stage, member))),
+        }
     }
 
     pub(super) fn test_member(&self, stage: Stage, member: &Member) -> Test {

@@ -54,6 +54,10 @@ impl Field {
             }
             Update::Insert { ref member, cost } => self.set_membership(member, cost, true),
             Update::Remove { ref member, cost } => self.set_membership(member, cost, false),
+            Update::RemoveMatching(ref pattern) => {
+                let matches = self.members.iter().filter(|member| member.matches_pattern(pattern));
+                matches.flat_map(|member| self.set_membership(member, 0, false)).collect()
+            }
             Update::Exclude(ref member) => Step::prohibit_if(self.test_member(Stage::Offer, member)),
         }
     }

@@ -2,7 +2,7 @@
 
 use foldhash::{HashMap, HashSet};
 use metaroute_policy::ir::{Fingerprint, Member, OriginAs, Predicate, Rank, RuleList, Shared, Statement, Update};
-use metaroute_policy::{ComponentId, poll_cancellation};
+use metaroute_policy::{ComponentId, MemberPattern, poll_cancellation};
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
@@ -11,12 +11,14 @@ use std::sync::Arc;
 pub(crate) struct Usage {
     /// The members that a predicate names. `None` stands for all members of a register.
     pub(super) tested: HashSet<(ComponentId, Option<Member>)>,
+    pub(super) tested_patterns: HashSet<(ComponentId, MemberPattern)>,
     /// The rank and the set of each assignment.
     pub(super) assignments: HashSet<(Option<Rank>, Vec<Member>)>,
     pub(super) assigned: HashSet<Member>,
     /// The cost of each inserted member, and of each removed one.
     pub(super) inserted: HashMap<Member, u64>,
     pub(super) removed: HashMap<Member, u64>,
+    pub(super) removed_patterns: HashSet<MemberPattern>,
     pub(super) excluded: HashSet<Member>,
     /// The ranks of `AtLeast` and `AtMost`.
     pub(super) bounds: HashSet<Rank>,
@@ -31,9 +33,11 @@ pub(crate) struct Usage {
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Use {
     Test(ComponentId, Option<Member>),
+    TestPattern(ComponentId, MemberPattern),
     Assign(Option<Rank>, Vec<Member>),
     Insert(Member, u64),
     Remove(Member, u64),
+    RemovePattern(MemberPattern),
     Exclude(Member),
     Bound { rank: Rank, is_lower: bool },
     ComputeRank { can_overflow: bool },
@@ -67,8 +71,12 @@ impl Usage {
     pub(crate) fn can_set_membership(&self, member: &Member, is_member: bool) -> bool {
         match is_member {
             true => self.inserted.contains_key(member) || self.assigned.contains(member),
-            false => self.removed.contains_key(member) || !self.assignments.is_empty(),
+            false => self.can_remove(member) || !self.assignments.is_empty(),
         }
+    }
+
+    pub(super) fn can_remove(&self, member: &Member) -> bool {
+        self.removed.contains_key(member) || self.removed_patterns.iter().any(|pattern| member.matches_pattern(pattern))
     }
 
     /// Whether every statement leaves its register unchanged, unless it prohibits the route.
@@ -77,7 +85,8 @@ impl Usage {
     }
 
     fn add_use(&mut self, used: Use) {
-        self.computes_ranks |= !matches!(used, Use::Test(..) | Use::Assign(..) | Use::Bound { .. });
+        self.computes_ranks |=
+            !matches!(used, Use::Test(..) | Use::TestPattern(..) | Use::Assign(..) | Use::Bound { .. });
         match used {
             Use::Test(register, member) => _ = self.tested.insert((register, member)),
             Use::Assign(rank, members) => {
@@ -86,6 +95,8 @@ impl Usage {
             }
             Use::Insert(member, cost) => _ = self.inserted.insert(member, cost),
             Use::Remove(member, cost) => _ = self.removed.insert(member, cost),
+            Use::TestPattern(register, pattern) => _ = self.tested_patterns.insert((register, pattern)),
+            Use::RemovePattern(pattern) => _ = self.removed_patterns.insert(pattern),
             Use::Exclude(member) => _ = self.excluded.insert(member),
             Use::Bound { rank, is_lower } => {
                 self.bounds.insert(rank);
@@ -135,6 +146,7 @@ impl CountedUsage {
                     Update::Map(_) | Update::Scale { .. } => Use::ComputeRank { can_overflow: false },
                     Update::Insert { ref member, cost } => Use::Insert(member.clone(), cost),
                     Update::Remove { ref member, cost } => Use::Remove(member.clone(), cost),
+                    Update::RemoveMatching(ref pattern) => Use::RemovePattern(pattern.clone()),
                     Update::Exclude(ref member) => Use::Exclude(member.clone()),
                 };
                 self.count_use(used, change);
@@ -151,6 +163,9 @@ impl CountedUsage {
                 operands.iter().for_each(|operand| self.count_predicate(operand, change))
             }
             Predicate::Has { register, member } => self.count_use(Use::Test(*register, Some(member.clone())), change),
+            Predicate::HasMatch { register, pattern } => {
+                self.count_use(Use::TestPattern(*register, pattern.clone()), change)
+            }
             Predicate::Authorizes(_, OriginAs::Member(register)) => self.count_use(Use::Test(*register, None), change),
             _ => {}
         }

@@ -98,6 +98,7 @@ impl Properties {
             }
             Predicate::Authorizes(_, OriginAs::Rank { register, .. } | OriginAs::Member(register))
             | Predicate::RankIn { register, .. }
+            | Predicate::HasMatch { register, .. }
             | Predicate::IsAbsent(register)
                 if model.functions.parts[register].usage.keeps_register() =>
             {
@@ -147,6 +148,9 @@ fn evaluate_atom(atom: &Predicate, weight: &[(Option<Rank>, Vec<Member>)], facts
         Predicate::Constant(value) => value,
         Predicate::Has { register, ref member } => weight[register].1.contains(member),
         Predicate::RankIn { register, min, max } => weight[register].0.is_some_and(|rank| (min..=max).contains(&rank)),
+        Predicate::HasMatch { register, ref pattern } => {
+            weight[register].1.iter().any(|member| member.matches_pattern(pattern))
+        }
         Predicate::IsAbsent(register) => weight[register].0.is_none(),
         Predicate::Authorizes(ref table, origin) => {
             let mut asns = facts.iter().filter(|fact| fact.list == table.key()).filter_map(|fact| fact.origin);

@@ -6,7 +6,8 @@ use metaroute_engine::{Progress, Simulation, Totals};
 use metaroute_network::RouterId;
 use metaroute_policy::{Sources, compile};
 use metaroute_testing::{
-    NetworkShape, Oracle, RandomCase, Schema, create_rng, for_each_seed, generate_event, generate_network, list_pairs,
+    NetworkShape, Oracle, RandomCase, Scale, Schema, create_rng, for_each_seed, generate_event, generate_network,
+    list_pairs,
 };
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -96,6 +97,40 @@ fn reconvergence_under_another_policy_matches_the_oracle() {
             apply_model(simulation, derive_model(simulation, &case.policy, &case.network))
         })
     });
+}
+
+/// Each version lacks a few rules of the base.
+#[test]
+fn edits_of_a_route_map_match_the_oracle() {
+    for_each_seed(150, |seed| {
+        let mut case = RandomCase::from_scale(create_rng(seed), Scale::Bgp);
+        let base = case.policy.sources.get_file_text(case.policy.body_span).to_owned();
+        let mut simulation = converge_simulation(&case.policy, &case.network);
+        for step in 0..4 {
+            let is_kept = |line: &&str| !line.starts_with("  ") || case.rng.random_bool(0.9);
+            let source = base.split_inclusive('\n').filter(is_kept).collect();
+            case.edit_policy(|_| source);
+            if step == 2 {
+                case.apply_random_events();
+            }
+            simulation = apply_model(&simulation, derive_model(&simulation, &case.policy, &case.network));
+            assert_ends_of_paths(&case, &assert_stable_state(&simulation));
+        }
+    });
+}
+
+/// The generated sets have the ends of the sequence itself, unless the policy does not read them.
+fn assert_ends_of_paths(case: &RandomCase, oracle: &Oracle) {
+    let (components, source) =
+        (&case.policy.program.components, case.policy.sources.get_file_text(case.policy.body_span));
+    let find_component = |name: &str| components.iter().position(|component| component.name == name).unwrap();
+    for route in list_pairs(&case.network).filter_map(|(router, destination)| oracle.get_route(router, destination)) {
+        let list_members = |name: &str| Vec::from_iter(route.weight.0[find_component(name)].list_members());
+        let path = list_members("as_path");
+        for (name, expected) in [("as_path first", path.first()), ("as_path last", path.last())] {
+            assert!(!source.contains(name) || list_members(name).iter().eq(expected), "{name} of {route:?}");
+        }
+    }
 }
 
 /// Mostly makes a small edit that keeps the policy strictly monotonic, after which some classes can keep their tables.

@@ -75,6 +75,7 @@ impl<'a> Tree<'a> {
             ExprKind::Error
             | ExprKind::Integer(_)
             | ExprKind::Symbol(_)
+            | ExprKind::Community(_)
             | ExprKind::Name(_)
             | ExprKind::Field(_)
             | ExprKind::Prefixes(_)
@@ -83,7 +84,9 @@ impl<'a> Tree<'a> {
             | ExprKind::Range(..)
             | ExprKind::Compare(..)
             | ExprKind::Has(..) => Vec::new(),
-            ExprKind::Qualified(list, _) | ExprKind::In(_, list) => vec![self.build_expression(list, true)],
+            ExprKind::Qualified(list, _) | ExprKind::In(_, list) | ExprKind::HasAny(_, list) => {
+                vec![self.build_expression(list, true)]
+            }
             ExprKind::Not(operand) | ExprKind::Operation { operand, .. } => vec![build(operand)],
             ExprKind::And(operands) => operands.iter().map(build).collect(),
             ExprKind::List(items) => {
@@ -100,7 +103,7 @@ impl<'a> Tree<'a> {
             ExprKind::Do(steps) => {
                 vec![build_bracketed(ListKind::Sequence, self.find_token(tokens.start.., "{"), build_items(steps))]
             }
-            ExprKind::Cost(rows) | ExprKind::Map(rows) => vec![build_table(tokens.start, rows)],
+            ExprKind::Cost(rows) | ExprKind::Map(rows) | ExprKind::Term(rows) => vec![build_table(tokens.start, rows)],
             ExprKind::Match { subject, arms } => vec![build_table(self.locate_span(subject.span).end, arms)],
             ExprKind::Or(operands) => return self.build_entries(ListKind::Alternatives, tokens, build_items(operands)),
             ExprKind::If { branches, otherwise } => {

@@ -4,6 +4,7 @@
 //! only if their code or their key is equal, and every doubt is a conflict. A separate check then judges the merged text.
 
 mod alignment;
+mod as_sets;
 mod blocks;
 mod branches;
 mod build;
@@ -164,6 +165,7 @@ pub fn find_invalid_file<'a>(local: &'a Sources, conflicts: &'a [Conflict]) -> O
     conflicts.iter().map(|conflict| &conflict.file).chain(modules).map(String::as_str).unique().find(|&name| {
         local.files.get(name).is_some_and(|text| match classify_file(if name == local.root { "" } else { name }) {
             FileKind::Module => parse_module(text).is_none(),
+            _ if metaroute_policy::AsSet::parse(name, text).is_ok() => false,
             FileKind::PrefixFile => parse_prefix_file(text).is_none(),
             FileKind::Records => DataFile::parse(name, text).is_err(),
         })
@@ -199,6 +201,12 @@ fn restore_used_files(merged: &mut Sources, policies: [&Sources; 3], versions: &
 impl PolicyMerger<'_> {
     /// Merges a file that both sides changed. The error is a conflict of the whole file.
     fn merge_file(&self, file: &str, kind: FileKind, texts: [&SourceText; 3]) -> Result<Merge<SourceText>, Conflict> {
+        if kind != FileKind::Module
+            && let Some(text) =
+                as_sets::merge_as_sets(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref))
+        {
+            return Ok(Merge { result: text.into(), conflicts: Vec::new() });
+        }
         if kind == FileKind::Records {
             return records::merge_records(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref));
         }

@@ -246,6 +246,7 @@ fn push_children<'a>(node: &'a Expr, children: &mut Vec<&'a Expr>) {
         ExprKind::Error
         | ExprKind::Integer(_)
         | ExprKind::Symbol(_)
+        | ExprKind::Community(_)
         | ExprKind::Name(_)
         | ExprKind::Field(_)
         | ExprKind::Prefixes(_)
@@ -256,10 +257,11 @@ fn push_children<'a>(node: &'a Expr, children: &mut Vec<&'a Expr>) {
         ExprKind::Range(left, right)
         | ExprKind::Compare(left, _, right)
         | ExprKind::In(left, right)
+        | ExprKind::HasAny(left, right)
         | ExprKind::Has(left, right) => children.extend([&**left, &**right]),
         ExprKind::List(items) | ExprKind::Set(items) => children.extend(items),
         ExprKind::And(items) | ExprKind::Or(items) | ExprKind::Do(items) => children.extend(items.iter()),
-        ExprKind::Cost(rows) | ExprKind::Map(rows) => children.extend(flatten_rows(rows)),
+        ExprKind::Cost(rows) | ExprKind::Map(rows) | ExprKind::Term(rows) => children.extend(flatten_rows(rows)),
         ExprKind::If { branches: rows, otherwise: operand } | ExprKind::Match { subject: operand, arms: rows } => {
             children.extend(flatten_rows(rows).chain([&**operand]));
         }

@@ -70,6 +70,15 @@ fn bird_agrees_on_the_example_policies() {
 
 #[test]
 fn bird_agrees_on_random_policies() {
+    compare_random_policies(10, &[Scale::Medium, Scale::Small, Scale::Medium, Scale::Large]);
+}
+
+#[test]
+fn bird_agrees_on_random_route_maps() {
+    compare_random_policies(4, &[Scale::Bgp]);
+}
+
+fn compare_random_policies(seed_count: u64, scales: &[Scale]) {
     if !can_run_bird() {
         return;
     }
@@ -82,12 +91,8 @@ fn bird_agrees_on_random_policies() {
         destination_count: 60,
     };
     let mut exported_count = 0;
-    for_each_seed(10, |seed| {
-        let source = generate_policy(
-            seed,
-            [Scale::Medium, Scale::Small, Scale::Medium, Scale::Large][seed as usize % 4],
-            Safety::Accepted,
-        );
+    for_each_seed(seed_count, |seed| {
+        let source = generate_policy(seed, scales[seed as usize % scales.len()], Safety::Accepted);
         let schema = Schema::from_program(&compile_policy(&source).program);
         let directory = TempDir::new().unwrap();
         let mut files = metaroute_testing::generate_network(&mut create_rng(seed), &schema, shape);

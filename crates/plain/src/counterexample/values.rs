@@ -5,12 +5,15 @@ use std::net::{IpAddr, Ipv4Addr};
 use super::WitnessValues;
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_policy::{Attribute, Domain, Program, Scope};
+use metaroute_policy::{Attribute, AttributeSource, CommunityRange, Domain, Program, Scope};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 /// Reserved for documentation by RFC 5737.
 const DEFAULT_PREFIX: IpNet = IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 0)), 24);
+
+/// Reserved for documentation by RFC 5398.
+const DOCUMENTATION_ASN: u32 = 64496;
 
 /// One text for each column of a [`Scope`]; empty if the attribute is absent.
 pub(super) type Cells = Vec<String>;
@@ -44,7 +47,7 @@ impl Candidates {
         let (names, attributes): (Vec<_>, Vec<_>) =
             program.attributes.iter().partition(|attribute| attribute.to_string() == "router.name");
         Self {
-            columns: attributes.into_iter().map(|attribute| Column::new(program, attribute, witness)).collect(),
+            columns: attributes.into_iter().filter_map(|attribute| Column::new(program, attribute, witness)).collect(),
             prefix: witness.prefix.unwrap_or(DEFAULT_PREFIX),
             // A row with the names `router` and `neighbor` would read as a repeated header.
             witness_names: ["router", "neighbor"]
@@ -78,11 +81,21 @@ impl Candidates {
 }
 
 impl Column {
-    fn new(program: &Program, attribute: &Attribute, witness: &WitnessValues) -> Self {
-        let scope_name = attribute.scope.to_string();
+    fn new(program: &Program, attribute: &Attribute, witness: &WitnessValues) -> Option<Self> {
+        let (scope_name, name) = (attribute.scope.to_string(), attribute.get_column()?);
         let neighbor_name = if attribute.scope == Scope::Router { "neighbor" } else { &scope_name };
-        let witness_cells =
-            [&scope_name, neighbor_name].map(|subject| find_witness_cell(witness, subject, &attribute.name));
+        // A community that the policy does not name has no text in a witness.
+        let convert_item = |item: String| match attribute.domain.is_community() && item.starts_with('x') {
+            true => format!("{DOCUMENTATION_ASN}:{}", &item[1..]),
+            false => item,
+        };
+        let witness_cells = [&scope_name, neighbor_name].map(|subject| {
+            let AttributeSource::Item { count, .. } = attribute.source else {
+                return find_witness_cell(witness, subject, name).map(convert_item);
+            };
+            let items = (0..count).filter_map(|index| find_witness_cell(witness, subject, &format!("{name}[{index}]")));
+            items.map(convert_item).reduce(|cell, item| format!("{cell} {item}").trim().to_owned())
+        });
         let known = witness_cells.iter().flatten().filter(|cell| !cell.is_empty()).cloned();
         let mut cells = match attribute.domain {
             Domain::Integer { min, max } => {
@@ -90,8 +103,12 @@ impl Column {
                 known.chain(values.map(|value| value.to_string())).unique().collect_vec()
             }
             Domain::Enum(ref values) => values.iter().map(|&value| program.symbols[value as usize].clone()).collect(),
+            ref domain if domain.is_community() => {
+                let named = program.symbols.iter().filter(|symbol| CommunityRange::parse_community(symbol).is_some());
+                known.chain(named.cloned()).chain([format!("{DOCUMENTATION_ASN}:0")]).unique().collect()
+            }
             Domain::Symbol { capacity } => {
-                let unquoted = (1..=2).map(|number| format!("{}{number}", attribute.name));
+                let unquoted = (1..=2).map(|number| format!("{name}{number}"));
                 known
                     .chain(list_quoted_symbols(program, attribute))
                     .chain(unquoted)
@@ -101,7 +118,7 @@ impl Column {
             }
         };
         cells.extend(attribute.is_optional.then(String::new));
-        Self { scope: attribute.scope, name: attribute.name.clone(), witness_cells, cells }
+        Some(Self { scope: attribute.scope, name: name.to_owned(), witness_cells, cells })
     }
 }
 

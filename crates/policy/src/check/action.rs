@@ -11,7 +11,7 @@ use crate::limits::MAX_INTEGER;
 use crate::renumbering::Renumbering;
 use crate::syntax::Items;
 use crate::syntax::ast::{Expr, ExprKind, Verb};
-use crate::{ABSENT, Action, Comparison, ComponentKind, Condition, Diagnostic, Operand, Operation};
+use crate::{ABSENT, Action, Comparison, ComponentKind, Condition, Diagnostic, Operand, Operation, Span};
 
 /// A branch of an `if`, with the tests in its condition.
 struct Branch(Condition, Action, BareTests);
@@ -47,19 +47,21 @@ impl<'a> Checker<'a> {
                 return self
                     .check_nested(1, term.span(), |checker| checker.check_match(term, subject, arms, signature));
             }
-            _ if self.phase == Phase::Originate => self.check_origination(term, signature)?,
+            _ if self.phase == Phase::Originate => return self.check_origination(term, signature),
             ExprKind::Do(steps) => {
                 return self.check_nested(1, term.span(), |checker| checker.check_steps(term, steps, signature));
+            }
+            _ if let Phase::RouteMap(role) = self.phase => return self.check_route_map_leaf(term, role, signature),
+            ExprKind::Term(_) => {
+                let diagnostic = Diagnostic::error(term.span(), "a term is no action of one component");
+                return self.report_in(term, diagnostic.with_help("pass it to `route_map(ALGEBRA, TERMS)`"));
             }
             ExprKind::Map(pairs) => self.check_map(term, pairs, signature)?,
             ExprKind::Operation { verb, operand, count } => {
                 self.require_action(term, verb.as_str(), signature)?;
-                self.check_operation(
-                    *verb,
-                    term.with_expression(operand),
-                    count.as_deref().map(|count| term.with_expression(count)),
-                    signature,
-                )?
+                let (operand, count) =
+                    (term.with_expression(operand), count.as_deref().map(|count| term.with_expression(count)));
+                return self.check_operation(*verb, (operand, count), term.span(), signature);
             }
             _ => self.check_keyword_action(term, signature)?,
         };
@@ -122,7 +124,9 @@ impl<'a> Checker<'a> {
     }
 
     fn check_steps(&mut self, term: Term<'a>, steps: &'a Items<Expr>, signature: &Signature) -> Option<Action> {
-        self.require_action(term, "do", signature)?;
+        if self.phase == Phase::Extend {
+            self.require_action(term, "do", signature)?;
+        }
         let mut steps = self.check_items(term, steps, "do", |checker, term, step| {
             checker.check_action(term.with_expression(step), signature)
         })?;
@@ -142,13 +146,7 @@ impl<'a> Checker<'a> {
         self.require_action(term, "map", signature)?;
         self.allow_lists.tested_components |= 1 << self.component?;
         let mut spans = HashMap::default();
-        let segments =
-            pairs.segments().iter().map(|(offset, segment)| (term.enter_segment(*offset), &segment.content[..]));
-        let pairs = [(term, &*pairs.first)]
-            .into_iter()
-            .chain(segments)
-            .flat_map(|(term, pairs)| pairs.iter().map(move |pair| (term, pair)));
-        let pairs = self.check_each(pairs, |checker, (term, (key, result))| {
+        let pairs = self.check_each(term.list_items(pairs), |checker, (term, (key, result))| {
             let span = term.locate_span(key.span);
             let [from, to] = [key, result]
                 .map(|value| checker.check_literal(term.with_expression(value), &signature.value_type, false));
@@ -189,19 +187,18 @@ impl<'a> Checker<'a> {
     fn check_operation(
         &mut self,
         verb: Verb,
-        operand: Term<'a>,
-        count: Option<Term<'a>>,
+        (operand, count): (Term<'a>, Option<Term<'a>>),
+        span: Span,
         signature: &Signature,
-    ) -> Option<Operation> {
+    ) -> Option<Action> {
         let (own_type, any_integer) = (&signature.value_type, &ValueType::from_max(MAX_INTEGER, signature.span));
         let mut check = |term, expected: &ValueType| self.check_operand_within(term, expected, Absence::Forbidden);
-        match verb {
-            Verb::Set => self.check_assignment(operand, signature),
+        let operation = match verb {
+            Verb::Set => return self.check_assignment(operand, span, signature),
             Verb::Add => Some(Operation::Add { operand: check(operand, any_integer)?, saturates: signature.saturates }),
             Verb::Limit => check(operand, any_integer).map(Operation::Minimum),
             Verb::Raise => check(operand, own_type).map(Operation::Maximum),
-            Verb::Insert => check(operand, own_type).map(Operation::Insert),
-            Verb::Remove => check(operand, own_type).map(Operation::Remove),
+            Verb::Insert | Verb::Remove => return self.check_tag_changes(verb, operand, span, signature),
             Verb::Multiply => {
                 let ComponentKind::Number { max, .. } = *signature.kind else {
                     unreachable!("reliability is a number")
@@ -212,36 +209,34 @@ impl<'a> Checker<'a> {
                 let count = count.map_or(Some(Operand::Constant(1)), |count| check(count, any_integer));
                 Some(Operation::Prepend { operand: check(operand, own_type)?, count: count?, allows_repeat: false })
             }
-        }
+        };
+        Some(self.guard_operation(operation?, span))
     }
 
-    fn check_origination(&mut self, value: Term<'a>, signature: &Signature) -> Option<Operation> {
+    fn check_origination(&mut self, value: Term<'a>, signature: &Signature) -> Option<Action> {
         match value.as_name() {
             Some(name @ "prohibit") if self.find_enum_value(name, &signature.value_type).is_none() => {
-                Some(Operation::Prohibit)
+                Some(Action::Apply(Operation::Prohibit, value.span()))
             }
-            _ => self.check_assignment(value, signature),
+            _ => self.check_assignment(value, value.span(), signature),
         }
     }
 
-    /// Checks a whole weight of the component, and returns the operation that sets it.
-    fn check_assignment(&mut self, value: Term<'a>, signature: &Signature) -> Option<Operation> {
+    /// Checks a whole weight of the component, and returns the action at `span` that sets it.
+    fn check_assignment(&mut self, value: Term<'a>, span: Span, signature: &Signature) -> Option<Action> {
         let value_type = &signature.value_type;
         let expanded = self.expand_value(value, value_type)?;
         let is_absent = expanded.as_name() == Some("absent");
         match (&*signature.kind, expanded.kind()) {
-            (&ComponentKind::Sequence { max_length, .. }, ExprKind::List(members))
-                if members.len() as u64 > max_length =>
-            {
-                let message = format!("the sequence has {} members, but `max_length` is {max_length}", members.len());
-                self.report_in(value, Diagnostic::error(value.span(), message))
-            }
             (ComponentKind::Tags { .. }, ExprKind::Set(members))
             | (ComponentKind::Sequence { .. }, ExprKind::List(members)) => {
-                let check_member = |checker: &mut Self, member| {
-                    checker.check_operand_within(expanded.with_expression(member), value_type, Absence::Forbidden)
-                };
-                self.check_each(members, check_member).map(Operation::SetMembers)
+                let members = members.iter().map(|member| expanded.with_expression(member));
+                self.check_collection_value(value, members, span, signature)
+            }
+            (ComponentKind::Tags { .. } | ComponentKind::Sequence { .. }, _)
+                if self.find_list_attribute(expanded)?.is_some() =>
+            {
+                self.check_collection_value(value, [expanded], span, signature)
             }
             (ComponentKind::Tags { .. }, _) if !is_absent => {
                 self.report_mismatch(expanded, "a set such as `{}` or `{a, b}`", &[])
@@ -252,7 +247,9 @@ impl<'a> Checker<'a> {
             _ => {
                 let absence = if signature.absent.is_some() { Absence::Allowed } else { Absence::Forbidden };
                 let operand = self.check_operand_within(value, value_type, absence)?;
-                Some(if operand == Operand::Constant(ABSENT) { Operation::Clear } else { Operation::Set(operand) })
+                let operation =
+                    if operand == Operand::Constant(ABSENT) { Operation::Clear } else { Operation::Set(operand) };
+                Some(self.guard_operation(operation, span))
             }
         }
     }

@@ -3,9 +3,10 @@
 use std::rc::Rc;
 
 use super::{Checker, Term, ValueType};
+use crate::ends::End;
 use crate::limits::{MAX_INTEGER, MAX_SCALE, MAX_SEQUENCE_LENGTH, MAX_TAG_COST};
 use crate::syntax::ast::{Call, ExprKind};
-use crate::{AbsentRank, ComponentKind, Domain, Preference, Span, Value};
+use crate::{AbsentRank, Action, Component, ComponentId, ComponentKind, Domain, Preference, Span, Value};
 
 /// A base algebra, and the actions that it has besides `keep` and `prohibit`.
 pub(super) struct Constructor {
@@ -29,6 +30,9 @@ pub(super) const BASE_CONSTRUCTORS: [Constructor; 10] = [
 /// The ranked component that selects the active arm of a union.
 pub(super) const UNION_SELECTOR: Constructor = Constructor { name: "union", actions: &["map", "set"] };
 
+/// A component that the compiler adds.
+const GENERATED: Constructor = Constructor { name: "generated", actions: &[] };
+
 /// A component without its actions. Cloning is cheap.
 #[derive(Clone)]
 pub(super) struct Signature {
@@ -41,11 +45,40 @@ pub(super) struct Signature {
     pub value_type: Rc<ValueType>,
     pub absent: Option<AbsentRank>,
     pub saturates: bool,
+    /// The sequence, and the end of it, that this generated set has.
+    pub end: Option<(ComponentId, End)>,
 }
 
 impl Signature {
     fn new(span: Span, constructor: &'static Constructor, kind: ComponentKind, value_type: Rc<ValueType>) -> Self {
-        Self { name: None, span, constructor, kind: Rc::new(kind), value_type, absent: None, saturates: false }
+        Self {
+            name: None,
+            span,
+            constructor,
+            kind: Rc::new(kind),
+            value_type,
+            absent: None,
+            saturates: false,
+            end: None,
+        }
+    }
+
+    /// Returns the set for one end of this component, which has `id`, if it is a sequence.
+    pub(super) fn to_end(&self, id: ComponentId, end: End) -> Option<Self> {
+        let ComponentKind::Sequence { members, .. } = &*self.kind else { return None };
+        let kind = ComponentKind::Tags { members: members.clone(), costs: Vec::new(), default_cost: 0 };
+        let name = format!("{} {}", self.name.as_ref()?, if end == End::First { "first" } else { "last" });
+        Some(Self {
+            name: Some(name),
+            end: Some((id, end)),
+            ..Self::new(self.span, &GENERATED, kind, self.value_type.clone())
+        })
+    }
+
+    pub(super) fn to_component(&self, originate: Action, extend: Action) -> Option<Component> {
+        let (name, kind) = (self.name.clone()?, (*self.kind).clone());
+        let is_generated = self.constructor.name == GENERATED.name;
+        Some(Component { name, span: self.span, kind, absent: self.absent, is_generated, originate, extend })
     }
 
     pub(super) fn from_ranked_values(

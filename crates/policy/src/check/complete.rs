@@ -12,6 +12,9 @@ const VALUES_PER_EXPRESSION: usize = 8;
 
 impl<'a> Checker<'a> {
     pub(super) fn complete_algebra(&mut self, outline: Outline<'a>) -> Option<Algebra> {
+        if let Body::RouteMap(terms) = outline.body {
+            return self.complete_route_map(outline, terms);
+        }
         let initial_size = self.expanded_size;
         let kind = self.check_body(&outline);
         let body_size = self.expanded_size - initial_size;
@@ -54,6 +57,7 @@ impl<'a> Checker<'a> {
                 }
             }
             Body::Lex => AlgebraKind::Lex,
+            Body::RouteMap(_) => unreachable!("a route map is part of the actions of its components"),
             Body::Scoped(condition) => {
                 let condition = self.check_condition(condition);
                 self.allow_lists.finish_scope();
@@ -81,16 +85,9 @@ impl<'a> Checker<'a> {
         let originate = self.check_action(rules.originate, &signature);
         self.phase = Phase::Extend;
         let extend = self.check_action(rules.extend, &signature);
+        let extend = self.append_terms(extend, id, &signature);
         self.component = None;
-        let kind = (*signature.kind).clone();
-        Some(Component {
-            name: signature.name?,
-            span: signature.span,
-            kind,
-            absent: signature.absent,
-            originate: originate?,
-            extend: extend?,
-        })
+        signature.to_component(originate?, extend?)
     }
 }
 

@@ -2,8 +2,6 @@
 
 use std::rc::Rc;
 
-use itertools::{Either, Itertools};
-
 use super::outline::BindingState;
 use super::{Checker, Phase, Term, ValueType, format_list, suggest_name};
 use crate::limits::MAX_INTEGER;
@@ -18,6 +16,8 @@ pub(super) struct Subject {
     pub is_optional: bool,
     /// The `route.NAME` of a tag set or sequence, if it stands for the cost or length without saying so.
     pub implicit_measure: Option<Span>,
+    /// It is an end of a sequence, and so the only member, if any, of the generated set `source`.
+    pub is_end: bool,
 }
 
 impl Source {
@@ -75,8 +75,8 @@ impl<'a> Checker<'a> {
                 checker.check_comparison(term, term.with_expression(left), *comparison, term.with_expression(right))
             }
             ExprKind::In(item, list) => checker.check_in(term, term.with_expression(item), term.with_expression(list)),
-            ExprKind::Has(collection, member) => {
-                checker.check_has(term.with_expression(collection), term.with_expression(member))
+            ExprKind::Has(collection, members) | ExprKind::HasAny(collection, members) => {
+                checker.check_has(term, term.with_expression(collection), term.with_expression(members))
             }
             ExprKind::Call(call) if RPKI_CONDITIONS.contains(&call.callee.text.as_str()) => {
                 checker.check_origin_validation(term, call)
@@ -105,6 +105,9 @@ impl<'a> Checker<'a> {
             );
             return self
                 .report_in(term, Diagnostic::error(term.span(), message).with_help("use `==`, `!=` or `in [...]`"));
+        }
+        if let (Source::Route(id), true) = (subject.source, subject.is_end) {
+            return self.compare_end(term, id, comparison, right);
         }
         if right != Operand::Constant(ABSENT) {
             self.check_implicit_measure(term, &subject, is_ordering);
@@ -137,6 +140,7 @@ impl<'a> Checker<'a> {
             value_type,
             is_optional: signature.absent.is_some(),
             implicit_measure: is_collection.then(|| term.span()),
+            is_end: false,
         }
     }
 
@@ -168,6 +172,7 @@ impl<'a> Checker<'a> {
             value_type,
             is_optional: self.is_optional(operand),
             implicit_measure: None,
+            is_end: false,
         })
     }
 
@@ -178,31 +183,24 @@ impl<'a> Checker<'a> {
         }
         let subject = self.check_subject(item)?;
         self.check_implicit_measure(term, &subject, false);
-        let Subject { source, value_type, is_optional, .. } = subject;
-        let list = self.expand_term(list)?;
-        if !matches!(list.kind(), ExprKind::List(_)) {
-            return self.report_mismatch(list, "a list such as `[a, b]`", &[]);
+        let members = self.check_list(list, &subject.value_type)?;
+        match subject.source {
+            Source::Route(id) if subject.is_end => self.test_any_member(id, members),
+            source => self.test_any_subject(term, (&[source], &subject.value_type, subject.is_optional), members),
         }
-        let mut items = Vec::new();
-        self.flatten_list(list, &value_type, &mut items)?;
-        let operands =
-            self.check_each(items, |checker, item| checker.check_comparand(item, &value_type, is_optional))?;
-        let test_equality = |operand| source.build_comparison(Comparison::Equal, operand);
-        let Source::Operand(subject) = source else {
-            return Some(Condition::disjoin(operands.into_iter().map(test_equality)));
-        };
-        let (values, mut tests): (Vec<_>, Vec<_>) = operands.into_iter().partition_map(|operand| match operand {
-            Operand::Constant(value) => Either::Left(value),
-            _ => Either::Right(test_equality(operand)),
-        });
-        tests.extend((!values.is_empty()).then(|| Condition::test_membership(subject, values)));
-        Some(Condition::disjoin(tests))
     }
 
     /// Resolves `route.NAME`, where `NAME` is a `let`, or a parameter whose argument is the name of one.
     pub(super) fn resolve_component(&mut self, term: Term<'a>, field: &'a Name) -> Option<ComponentId> {
         self.require_phase(term, Phase::Extend)?;
-        let (mut name, mut span, mut frame) = (field.text.as_str(), term.locate_span(field.span), term.frame);
+        let component = self.find_component(term, &field.text, term.locate_span(field.span))?;
+        self.allow_lists.tested_components |= 1 << component;
+        Some(component)
+    }
+
+    /// Finds the component for the `name` at `span` within `term`.
+    pub(super) fn find_component(&mut self, term: Term<'a>, mut name: &'a str, mut span: Span) -> Option<ComponentId> {
+        let mut frame = term.frame;
         while let Some(argument) = self.find_argument(frame, name, span) {
             self.charge_size(1, span)?;
             name = argument.as_name().or_else(|| self.report_mismatch(argument, "the name of a component", &[]))?;
@@ -212,10 +210,7 @@ impl<'a> Checker<'a> {
             self.record_reference(span, id);
         }
         let diagnostic = match self.bindings.get(name).map(|binding| binding.state) {
-            Some(BindingState::Component(component)) => {
-                self.allow_lists.tested_components |= 1 << component;
-                return Some(component);
-            }
+            Some(BindingState::Component(component)) => return Some(component),
             Some(BindingState::Product) => Diagnostic::error(span, format!("`{name}` has several components"))
                 .with_help("bind the component to test with its own `let`"),
             None if !self.is_outside_policy && !self.is_incomplete => {

@@ -11,7 +11,7 @@ use crate::compile::ModuleFile;
 use crate::ir::compute_fingerprint;
 use crate::load::FileKind;
 use crate::syntax::ast::{AttributeDeclaration, Definition, Name, Verb};
-use crate::{Attribute, AttributeId, Diagnostic, Domain, Operand, Reference, Scope, Span};
+use crate::{Attribute, AttributeId, AttributeSource, Diagnostic, Operand, Reference, Scope, Span};
 
 /// Whether `name(...)` has a built-in meaning. A `let` without parameters may still have such a name.
 pub(super) fn is_builtin(name: &str) -> bool {
@@ -112,14 +112,27 @@ impl<'a> Checker<'a> {
         };
         let existing =
             self.attribute_types.entry((scope, name)).or_default().as_ref().and_then(|existing| existing.attribute);
-        let domain = self.check_domain(Term::new(&declaration.domain, origin))?;
+        let (domain, source) = self.check_column_type(Term::new(&declaration.domain, origin), name)?;
+        let is_optional = is_optional || source != AttributeSource::Cell;
         match existing.map(|id| &self.program.attributes[id]) {
-            None => self.add_attribute(scope, name, domain, is_optional, span),
+            None => {
+                let attribute = Attribute {
+                    scope,
+                    name: name.to_owned(),
+                    source,
+                    domain,
+                    is_optional,
+                    span,
+                    quoted_symbols: Vec::new(),
+                };
+                self.add_attribute(name, attribute)
+            }
             // Each library declares the attributes that it reads.
             Some(first)
-                if first.domain == domain && first.is_optional == is_optional && first.span.file != span.file => {}
+                if (&first.domain, &first.source, first.is_optional) == (&domain, &source, is_optional)
+                    && first.span.file != span.file => {}
             Some(first) => {
-                let diagnostic = Diagnostic::error(span, format!("duplicate attribute `{first}`"))
+                let diagnostic = Diagnostic::error(span, format!("duplicate attribute `{scope}.{name}`"))
                     .with_related(first.span, "first occurrence")
                     .with_note("only an identical declaration in another file is allowed");
                 self.diagnostics.push(diagnostic);
@@ -128,24 +141,38 @@ impl<'a> Checker<'a> {
         Some(())
     }
 
-    fn add_attribute(&mut self, scope: Scope, name: &'a str, domain: Domain, is_optional: bool, span: Span) {
-        let attribute = Some(self.program.attributes.len());
-        let value_type = ValueType { attribute, ..ValueType::new(domain.clone(), span) };
-        self.attribute_types.insert((scope, name), Some(Rc::new(value_type)));
-        let name = name.to_owned();
-        self.program.attributes.push(Attribute { scope, name, domain, is_optional, span, quoted_symbols: Vec::new() });
+    fn add_attribute(&mut self, name: &'a str, attribute: Attribute) {
+        let id = Some(self.program.attributes.len());
+        let value_type = ValueType { attribute: id, ..ValueType::new(attribute.domain.clone(), attribute.span) };
+        self.attribute_types.insert((attribute.scope, name), Some(Rc::new(value_type)));
+        self.program.attributes.extend(super::list_attribute::expand_items(attribute));
     }
 
     /// The first use declares the attribute.
     pub(super) fn use_router_name(&mut self, span: Span) {
         self.tracer.log_event(Event::RouterName(span));
-        if self.program.attributes.len() == self.declared_attribute_count {
-            self.add_attribute(Scope::Router, "name", Domain::Symbol { capacity: u32::MAX.into() }, false, span);
+        if !self.program.attributes[self.declared_attribute_count..].iter().any(|attribute| attribute.name == "name") {
+            self.add_attribute("name", Attribute::from_router_name(span));
         }
     }
 
     /// Resolves `link.NAME`, `router.NAME`, `neighbor.NAME` or `origin.NAME`.
     pub(super) fn resolve_attribute(
+        &mut self,
+        term: Term<'a>,
+        field: &'a (Name, Name),
+    ) -> Option<(Operand, Rc<ValueType>)> {
+        let (operand, value_type) = self.resolve_column(term, field)?;
+        if self.program.attributes[value_type.attribute?].source == AttributeSource::Cell {
+            return Some((operand, value_type));
+        }
+        let message = format!("{} lists several values, but one is required here", term.kind().describe_syntax());
+        let note = "such an attribute is used with `has`, `has any`, `in`, `insert`, `remove`, `set` and `originate`";
+        self.report_in(term, Diagnostic::error(term.span(), message).with_note(note))
+    }
+
+    /// As [`Self::resolve_attribute`], but for a column that lists several values it returns the first item.
+    pub(super) fn resolve_column(
         &mut self,
         term: Term<'a>,
         (base, name): &'a (Name, Name),
@@ -200,7 +227,7 @@ impl<'a> Checker<'a> {
     pub(super) fn require_phase(&mut self, term: Term<'a>, required: Phase) -> Option<()> {
         let (position, note) = match (self.phase, required) {
             (Phase::Originate, Phase::Extend) => ("in", "`originate` reads only `origin`, `router` and `prefix`"),
-            (Phase::Extend, Phase::Originate) => (
+            (Phase::Extend | Phase::RouteMap(_), Phase::Originate) => (
                 "outside",
                 "a route carries only its weight: originate a component from this value, and test `route.NAME`",
             ),

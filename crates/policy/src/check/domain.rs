@@ -33,20 +33,21 @@ impl ValueType {
     }
 
     pub(super) fn to_member_domain(&self) -> MemberDomain {
-        MemberDomain { domain: self.domain.clone(), attribute: self.attribute }
+        MemberDomain { domain: self.domain.clone(), attribute: self.attribute.filter(|_| !self.domain.is_community()) }
     }
 
     pub(super) fn describe_kind(&self) -> &'static str {
         match self.domain {
             Domain::Integer { .. } => "an integer",
             Domain::Enum(_) => "an enum value",
+            _ if self.domain.is_community() => "a community",
             Domain::Symbol { .. } => "a symbol",
         }
     }
 }
 
 impl<'a> Checker<'a> {
-    /// Checks `MIN..MAX`, `enum(...)` or `symbol(N)`.
+    /// Checks `MIN..MAX`, `enum(...)`, `symbol(N)` or `community`.
     pub(super) fn check_domain(&mut self, term: Term<'a>) -> Option<Domain> {
         let term = self.expand_term(term)?;
         match term.kind() {
@@ -68,7 +69,12 @@ impl<'a> Checker<'a> {
                 let ([capacity], _) = self.bind_arguments(term, call, ["capacity"], None)?;
                 Some(Domain::Symbol { capacity: self.check_integer(capacity, "the capacity", 1..=u32::MAX.into())? })
             }
-            _ => self.report_mismatch(term, "a domain such as `0..100` or `enum(a, b)`", &["enum", "symbol"]),
+            ExprKind::Name(name) if name == "community" => Some(Domain::COMMUNITY),
+            _ => self.report_mismatch(
+                term,
+                "a domain such as `0..100` or `enum(a, b)`",
+                &["enum", "symbol", "community"],
+            ),
         }
     }
 
@@ -79,7 +85,7 @@ impl<'a> Checker<'a> {
             return Some(self.resolve_attribute(term, field)?.1);
         }
         match self.check_domain(term)? {
-            Domain::Symbol { .. } => {
+            domain @ Domain::Symbol { .. } if !domain.is_community() => {
                 let diagnostic = Diagnostic::error(term.span(), "a domain of symbols must be an attribute");
                 self.report_in(
                     term,

@@ -6,6 +6,7 @@ use super::Checker;
 use super::trace::Event;
 use crate::ir::Fingerprint;
 use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH};
+use crate::syntax::Items;
 use crate::syntax::ast::{Call, Definition, Expr, ExprKind, RelativeSpan};
 use crate::{Diagnostic, Reference, Span, poll_cancellation};
 
@@ -92,6 +93,14 @@ impl<'a> Term<'a> {
     /// The term to take the sub-expressions in the segment at `offset` from. It has no span of its own.
     pub(super) fn enter_segment(self, offset: u32) -> Self {
         Self { origin: Origin { offset: self.origin.offset + offset, ..self.origin }, ..self }
+    }
+
+    /// Yields each of `items`, which are part of this term, with the term that locates it.
+    pub(super) fn list_items<T>(self, items: &'a Items<T>) -> impl Iterator<Item = (Self, &'a T)> {
+        let segments =
+            items.segments().iter().map(move |(offset, segment)| (self.enter_segment(*offset), &segment.content[..]));
+        let parts = [(self, &*items.first)].into_iter().chain(segments);
+        parts.flat_map(|(term, items)| items.iter().map(move |item| (term, item)))
     }
 
     pub(super) fn kind(self) -> &'a ExprKind {

@@ -12,15 +12,19 @@ mod allow_list;
 mod arguments;
 mod base;
 mod collection;
+mod collection_action;
 mod complete;
 mod condition;
 mod declaration;
 mod domain;
 mod expand;
+mod list_attribute;
+mod members;
 mod narrowing;
 mod outline;
 mod pattern;
 mod prefix;
+mod route_map;
 mod rpki;
 mod symbols;
 mod trace;
@@ -50,6 +54,7 @@ pub(crate) use expand::Origin;
 use expand::{Declared, Frame, Term};
 use outline::Binding;
 use prefix::PrefixLists;
+use route_map::{RouteMap, RouteMapRole};
 use symbols::SymbolTable;
 use trace::Tracer;
 
@@ -66,6 +71,8 @@ const BYTES_PER_DIAGNOSTIC: usize = 4096;
 enum Phase {
     Originate,
     Extend,
+    /// As `Extend`, between the root of a route map and its terms.
+    RouteMap(RouteMapRole),
     /// In a condition that the policy does not use.
     Unknown,
 }
@@ -102,6 +109,8 @@ struct Checker<'a> {
     tracer: Tracer,
     /// The component whose actions are being checked.
     component: Option<ComponentId>,
+    /// Those around that component, the outermost first.
+    route_maps: Vec<RouteMap<'a>>,
     phase: Phase,
     depth: usize,
     expanded_size: usize,
@@ -187,6 +196,7 @@ impl<'a> Checker<'a> {
             references: None,
             tracer: Tracer::default(),
             component: None,
+            route_maps: Vec::new(),
             phase: Phase::Extend,
             depth: 0,
             expanded_size: 0,
@@ -204,8 +214,10 @@ impl<'a> Checker<'a> {
         let mut outline = self.outline_algebra(definition.get_body())?;
         self.assign_name(&mut outline, definition.get_name_span());
         self.name_anonymous_components();
+        self.declare_ends();
         self.start_tracing();
-        self.complete_algebra(outline)
+        let algebra = self.complete_algebra(outline)?;
+        self.append_ends(algebra)
     }
 
     /// Returns a warning for each `let` of the root that the policy does not use, and type-checks those that

@@ -31,6 +31,7 @@ pub(super) enum Body<'a> {
     Scoped(Term<'a>),
     Filter(&'a Items<(Expr, RelativeSpan)>),
     Union(Rules<'a>),
+    RouteMap(Term<'a>),
 }
 
 #[derive(Clone, Copy)]
@@ -54,9 +55,14 @@ pub(super) enum BindingState {
     Product,
 }
 
-/// The names of the base algebras and operators.
+/// The names of the base algebras and operators that no definition can have.
 pub(super) fn list_constructors() -> impl Iterator<Item = &'static str> {
     BASE_CONSTRUCTORS.iter().map(|constructor| constructor.name).chain(["lex", "scoped", "optional", "filter", "union"])
+}
+
+/// A definition with parameters hides those that [`list_constructors`] lacks, because a stored policy may have one.
+fn list_all_constructors() -> impl Iterator<Item = &'static str> {
+    list_constructors().chain(["route_map"])
 }
 
 impl Outline<'_> {
@@ -134,8 +140,9 @@ impl<'a> Checker<'a> {
     }
 
     fn outline_call(&mut self, term: Term<'a>) -> Option<Outline<'a>> {
-        let report_mismatch =
-            |checker: &mut Self| checker.report_mismatch(term, "an algebra", &list_constructors().collect::<Vec<_>>());
+        let report_mismatch = |checker: &mut Self| {
+            checker.report_mismatch(term, "an algebra", &list_all_constructors().collect::<Vec<_>>())
+        };
         let ExprKind::Call(call) = term.kind() else { return report_mismatch(self) };
         let start = self.signatures.len();
         let (body, children) = match call.callee.text.as_str() {
@@ -144,6 +151,11 @@ impl<'a> Checker<'a> {
             "optional" => self.outline_optional(term, call)?,
             "filter" => self.outline_filter(term, call)?,
             "union" => self.outline_union(term, call)?,
+            "route_map" => {
+                self.reject_block(term, call)?;
+                let ([algebra, terms], _) = self.bind_arguments(term, call, ["algebra", "terms"], None)?;
+                (Body::RouteMap(terms), vec![self.outline_algebra(algebra)])
+            }
             name => {
                 let Some(constructor) = BASE_CONSTRUCTORS.iter().find(|constructor| constructor.name == name) else {
                     return report_mismatch(self);

@@ -124,7 +124,7 @@ impl<'a> Checker<'a> {
         self.record_file_reference(term.span(), file);
         let parsed = match self.data_files.get(&(file, kind)) {
             Some(parsed) => parsed.clone().unwrap_or_else(|| self.files.load_file(file, kind)),
-            None if kind == FileKind::Vrps || is_json(path) => {
+            None if kind != FileKind::PrefixList || is_json(path) => {
                 self.accept_export(term, path, self.files.load_file(file, kind))?
             }
             None if self.files.get_file_text(file).chunks().iter().all(|chunk| chunk.trim_start().is_empty()) => {

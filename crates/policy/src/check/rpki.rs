@@ -18,13 +18,14 @@ impl<'a> Checker<'a> {
             let diagnostic = Diagnostic::error(term.span(), format!("`{name}` takes a quoted path and the origin AS"));
             return self.report_in(term, diagnostic.with_help(format!("write `{name}(\"vrps.csv\", router.asn)`")));
         };
-        let Subject { source, value_type, implicit_measure, .. } = self.check_subject(term.with_expression(origin))?;
+        let Subject { source, value_type, implicit_measure, is_end, .. } =
+            self.check_subject(term.with_expression(origin))?;
         if !matches!(value_type.domain, Domain::Integer { .. }) {
             let message = format!("the origin AS must be an integer, but this is {}", value_type.describe_kind());
             return self.report_in(term, Diagnostic::error(term.locate_span(origin.span), message));
         }
         if let Source::Route(id) = source {
-            self.check_origin_component(term.with_expression(origin), id, implicit_measure.is_some())?;
+            self.check_origin_component(term.with_expression(origin), id, implicit_measure.is_some() || is_end)?;
         }
         let table = self.load_vrps(term.with_expression(file), path)?;
         let is_covered = Condition::PrefixIn(table);
@@ -42,7 +43,7 @@ impl<'a> Checker<'a> {
             kind @ ComponentKind::Tags { .. } if is_whole && !kind.has_symbols() => Some(()),
             _ => {
                 let diagnostic = Diagnostic::error(term.span(), "the origin AS must be a number or a set of numbers");
-                let help = "carry it in `tags(router.asn, rank = none) { originate {router.asn}  extend keep }`";
+                let help = "write `route.NAME last` for the last AS of a path";
                 self.report_in(term, diagnostic.with_help(help))
             }
         }

@@ -1,7 +1,5 @@
 //! Operands: literals and attributes.
 
-use std::mem::discriminant;
-
 use super::{Checker, Phase, Term, ValueType, format_list, suggest_name};
 use crate::syntax::ast::ExprKind;
 use crate::{ABSENT, Diagnostic, Domain, Operand, Value};
@@ -19,6 +17,14 @@ impl<'a> Checker<'a> {
         self.expand_unless(term, |checker, name| name == "absent" || checker.find_enum_value(name, expected).is_some())
     }
 
+    /// As [`Self::expand_value`], for a caller that goes on to check `term`. It counts only once toward the size.
+    pub(super) fn peek_value(&mut self, term: Term<'a>, expected: &ValueType) -> Option<Term<'a>> {
+        let initial_size = self.expanded_size;
+        let expanded = self.expand_value(term, expected)?;
+        self.expanded_size = initial_size;
+        Some(expanded)
+    }
+
     /// Checks an operand of the same kind as `expected`. It may be absent or outside the expected domain.
     pub(super) fn check_operand(&mut self, term: Term<'a>, expected: &ValueType) -> Option<Operand> {
         let term = self.expand_value(term, expected)?;
@@ -28,19 +34,17 @@ impl<'a> Checker<'a> {
         let value = match (term.kind(), &expected.domain) {
             (ExprKind::Field(field), _) => {
                 let (operand, found) = self.resolve_attribute(term, field)?;
-                match operand {
-                    Operand::Link(_) | Operand::Neighbor(_) => self.require_phase(term, Phase::Extend)?,
-                    Operand::Origin(_) => self.require_phase(term, Phase::Originate)?,
-                    _ => {}
-                }
-                if discriminant(&found.domain) == discriminant(&expected.domain) {
-                    return Some(operand);
-                }
-                let diagnostic = build_mismatch().with_label(format!("this is {}", found.describe_kind()));
-                self.report_in(term, diagnostic)
+                return self.check_attribute_use(term, operand, &found, expected).map(|()| operand);
             }
             (ExprKind::Name(name), _) if name == "absent" => Some(ABSENT),
             (ExprKind::Integer(value), Domain::Integer { .. }) => Some(*value),
+            (ExprKind::Community(range), domain) if domain.is_community() && range.is_single() => {
+                Some(self.record_symbol(&range.to_string(), None, term.span()))
+            }
+            (_, domain) if domain.is_community() => self.report_mismatch(term, "a community such as `65535:666`", &[]),
+            (ExprKind::Community(_), Domain::Integer { .. }) => {
+                self.report_in(term, build_mismatch().with_help("communities have the domain `community`"))
+            }
             (ExprKind::Symbol(text), Domain::Symbol { .. }) => {
                 Some(self.record_symbol(text, expected.attribute, term.span()))
             }
@@ -57,6 +61,27 @@ impl<'a> Checker<'a> {
             _ => self.report_mismatch(term, kind, &[]),
         };
         value.map(Operand::Constant)
+    }
+
+    /// Fails unless the attribute `operand`, which `term` names, can be read here and has the kind of `expected`.
+    pub(super) fn check_attribute_use(
+        &mut self,
+        term: Term<'a>,
+        operand: Operand,
+        found: &ValueType,
+        expected: &ValueType,
+    ) -> Option<()> {
+        match operand {
+            Operand::Link(_) | Operand::Neighbor(_) => self.require_phase(term, Phase::Extend)?,
+            Operand::Origin(_) => self.require_phase(term, Phase::Originate)?,
+            _ => {}
+        }
+        let [found, expected] = [found, expected].map(ValueType::describe_kind);
+        if found == expected {
+            return Some(());
+        }
+        let message = format!("expected {expected}, found {}", term.kind().describe_syntax());
+        self.report_in(term, Diagnostic::error(term.span(), message).with_label(format!("this is {found}")))
     }
 
     fn report_unknown_value<T>(&mut self, term: Term<'a>, name: &str, values: &[Value]) -> Option<T> {
@@ -80,9 +105,8 @@ impl<'a> Checker<'a> {
         absence: Absence,
     ) -> Option<Operand> {
         let operand = self.check_operand(term, expected)?;
-        let files = self.files;
-        let text = std::fmt::from_fn(|formatter| formatter.write_str(&files.get_text(term.span())));
         if absence == Absence::Forbidden && self.is_optional(operand) && !self.present_operands.contains(&operand) {
+            let text = self.files.get_text(term.span());
             let diagnostic = Diagnostic::error(
                 term.span(),
                 format!("`{text}` is an optional operand, but a value is required here"),
@@ -91,6 +115,18 @@ impl<'a> Checker<'a> {
                 "use it in a branch that excludes `absent`, or in the `originate` or `set` of an `optional(...)`";
             return self.report_in(term, diagnostic.with_note(note));
         }
+        self.check_domain_inclusion(term, operand, expected)
+    }
+
+    /// Returns `operand`, which `term` names, if each value that it can have lies in the domain of `expected`.
+    pub(super) fn check_domain_inclusion(
+        &mut self,
+        term: Term<'a>,
+        operand: Operand,
+        expected: &ValueType,
+    ) -> Option<Operand> {
+        let files = self.files;
+        let text = std::fmt::from_fn(|formatter| formatter.write_str(&files.get_text(term.span())));
         if operand.get_attribute().is_some() {
             // The subset test below is linear in the size of an enum.
             self.charge_size(expected.enum_values.len() / 16, term.span())?;
@@ -119,7 +155,7 @@ impl<'a> Checker<'a> {
                     )
                 })
             }
-            (Domain::Symbol { .. }, _) => {
+            (Domain::Symbol { .. }, _) if !found.is_community() => {
                 Some(format!("`{text}` is not the attribute that this algebra takes its symbols from"))
             }
             _ => None,
@@ -154,24 +190,5 @@ impl<'a> Checker<'a> {
             return self.report_in(term, diagnostic.with_related(expected.span, "declared without `optional`"));
         }
         Some(operand)
-    }
-
-    /// Appends the expanded items of a list to `items`. A list within a list is spliced.
-    pub(super) fn flatten_list(
-        &mut self,
-        list: Term<'a>,
-        expected: &ValueType,
-        items: &mut Vec<Term<'a>>,
-    ) -> Option<()> {
-        let ExprKind::List(elements) = list.kind() else {
-            items.push(list);
-            return Some(());
-        };
-        self.check_nested(1, list.span(), |checker| {
-            elements.iter().try_for_each(|element| {
-                let element = checker.expand_value(list.with_expression(element), expected)?;
-                checker.flatten_list(element, expected, items)
-            })
-        })
     }
 }

@@ -8,7 +8,9 @@ pub(super) fn find_invariant_member(component: &Component) -> Option<AttributeId
     matches!(component.kind, ComponentKind::Tags { .. } | ComponentKind::Sequence { .. }).then_some(())?;
     let mut originations = list_operations(&component.originate, false);
     originations.retain(|operation| **operation != Operation::Prohibit);
-    let can_remove = |operation| matches!(operation, &Operation::Remove(_) | &Operation::SetMembers(_));
+    let can_remove = |operation| {
+        matches!(operation, &Operation::Remove(_) | &Operation::RemoveMatching(_) | &Operation::SetMembers(_))
+    };
     let Operation::SetMembers(candidates) = originations.first()? else { return None };
     if component.absent.is_some() || list_operations(&component.extend, false).into_iter().any(can_remove) {
         return None;

@@ -23,7 +23,7 @@ mod value_classes;
 
 use std::sync::Arc;
 
-use crate::AbsentRank;
+use crate::{AbsentRank, MemberPattern};
 
 pub use difference::{Guard, ProgramDifference};
 pub use origination::OriginRange;
@@ -51,6 +51,15 @@ pub struct Register {
 pub enum Member {
     Integer(u64),
     Symbol(Arc<str>),
+}
+
+impl Member {
+    pub fn matches_pattern(&self, pattern: &MemberPattern) -> bool {
+        match self {
+            Self::Integer(value) => pattern.contains_integer(*value),
+            Self::Symbol(text) => pattern.contains_symbol(text),
+        }
+    }
 }
 
 /// Computes one register. Its predicates read the route before extension.
@@ -104,6 +113,8 @@ pub enum Update {
         member: Member,
         cost: u64,
     },
+    /// Removes each member that matches. None has a cost.
+    RemoveMatching(MemberPattern),
     /// Prohibits the route if the set has the member. An `Insert` of that member follows.
     Exclude(Member),
 }

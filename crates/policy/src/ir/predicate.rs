@@ -1,7 +1,7 @@
 //! Conditions of the core IR.
 
 use super::{Member, Rank, Shared};
-use crate::{ComponentId, PrefixList};
+use crate::{ComponentId, MemberPattern, PrefixList};
 
 /// A condition on the prefix and on the route before extension.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -23,6 +23,11 @@ pub enum Predicate {
     Has {
         register: ComponentId,
         member: Member,
+    },
+    /// Whether any member of the register matches.
+    HasMatch {
+        register: ComponentId,
+        pattern: MemberPattern,
     },
 }
 

@@ -222,6 +222,7 @@ impl<'a> RunFinder<'a> {
                 let is_symbol = matches!(source.get_kind(id), ComponentKind::Ranked(_));
                 (id, comparison, self.convert_operand(operand, is_symbol, state)).hash(&mut state.content);
             }
+            Condition::RouteMatches(id, ref pattern) => (id, pattern).hash(&mut state.content),
             Condition::RouteHas(id, operand) => {
                 (id, self.convert_operand(operand, source.get_kind(id).has_symbols(), state)).hash(&mut state.content);
             }

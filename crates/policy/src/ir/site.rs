@@ -92,7 +92,10 @@ impl<'a, R: Fn(Operand) -> Value> Site<'a, R> {
             ConditionKind::Authorizes(ref table, Source::Operand(operand)) => {
                 u32::try_from(self.read_value(operand)).map_or(Some(false), |asn| self.has_fact(table, Some(asn)))
             }
-            ConditionKind::Authorizes(..) | ConditionKind::RouteCompare(..) | ConditionKind::RouteHas(..) => None,
+            ConditionKind::Authorizes(..)
+            | ConditionKind::RouteCompare(..)
+            | ConditionKind::RouteHas(..)
+            | ConditionKind::RouteMatches(..) => None,
         }
     }
 

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::list::{List, Piece};
 use super::{Fingerprint, Shared, compute_fingerprint};
-use crate::{Comparison, ComponentId, Operand, Operation, PrefixList, Source, Value};
+use crate::{Comparison, ComponentId, MemberPattern, Operand, Operation, PrefixList, Source, Value};
 
 pub(super) type ConditionTerm = Shared<Term<ConditionKind>>;
 pub(super) type ActionTerm = Shared<Term<ActionKind>>;
@@ -62,6 +62,7 @@ pub(super) enum ConditionKind {
     Authorizes(PrefixList, Source),
     RouteCompare(ComponentId, Comparison, Operand),
     RouteHas(ComponentId, Operand),
+    RouteMatches(ComponentId, MemberPattern),
 }
 
 #[derive(Debug, Hash)]
@@ -92,7 +93,7 @@ impl From<ConditionKind> for Term<ConditionKind> {
     fn from(kind: ConditionKind) -> Self {
         use ConditionKind::*;
         let inputs = match &kind {
-            Constant(_) | PrefixIn(_) | Authorizes(_, Source::Route(_)) => 0,
+            Constant(_) | PrefixIn(_) | RouteMatches(..) | Authorizes(_, Source::Route(_)) => 0,
             Not(operand) => operand.inputs,
             Junction { operands, .. } => operands.summarize_items().0,
             Differs([left, right]) => left.inputs | right.inputs,

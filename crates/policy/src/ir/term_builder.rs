@@ -153,6 +153,7 @@ impl TermBuilder<'_> {
                 let is_symbol = matches!(program.components[id].kind, ComponentKind::Ranked(_));
                 ConditionKind::RouteCompare(id, comparison, source.map_operand(operand, is_symbol))
             }
+            Condition::RouteMatches(id, ref pattern) => ConditionKind::RouteMatches(id, pattern.clone()),
             Condition::RouteHas(id, operand) => {
                 ConditionKind::RouteHas(id, source.map_operand(operand, program.components[id].kind.has_symbols()))
             }

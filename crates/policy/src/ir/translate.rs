@@ -168,6 +168,9 @@ impl Translator {
             ConditionKind::RouteHas(register, operand) => {
                 Predicate::Has { register, member: self.resolve_member(&self.components[register], read(operand)) }
             }
+            ConditionKind::RouteMatches(register, ref pattern) => {
+                Predicate::HasMatch { register, pattern: pattern.clone() }
+            }
             _ => unreachable!("{atom:?} is compound or reads only attributes"),
         }
     }
@@ -276,6 +279,7 @@ impl Translator {
             (&Operation::Multiply { operand, scale }, _) => vec![Update::Scale { factor: read(operand), scale }],
             (&Operation::Insert(tag), _) => vec![Update::Insert { member: get_member(tag), cost: get_cost(tag) }],
             (&Operation::Remove(tag), _) => vec![Update::Remove { member: get_member(tag), cost: get_cost(tag) }],
+            (Operation::RemoveMatching(pattern), _) => vec![Update::RemoveMatching(pattern.clone())],
             (&Operation::Prepend { count, .. }, _) if read(count) == 0 => Vec::new(),
             (&Operation::Prepend { operand, count, allows_repeat }, kind) => {
                 let is_simple = matches!(kind, ComponentKind::Sequence { is_simple: true, .. });

@@ -3,7 +3,7 @@
 mod mapping;
 
 use crate::renumbering::Renumbering;
-use crate::{Action, Attribute, ComponentKind, Condition, Denial, Domain, Operand, Operation, Policy, Scope, Value};
+use crate::{Action, Attribute, ComponentKind, Condition, Denial, Operand, Operation, Policy, Value};
 use itertools::Itertools;
 use mapping::Mapping;
 use std::collections::{HashMap, HashSet};
@@ -49,17 +49,7 @@ impl Policy {
             .iter()
             .map(|attribute| intern_attribute(&mut program.attributes, mapping.map_attribute(attribute)))
             .collect();
-        let name_attribute = intern_attribute(
-            &mut program.attributes,
-            Attribute {
-                scope: Scope::Router,
-                name: "name".to_owned(),
-                domain: Domain::Symbol { capacity: u32::MAX.into() },
-                is_optional: false,
-                span: self.body_span,
-                quoted_symbols: Vec::new(),
-            },
-        );
+        let name_attribute = intern_attribute(&mut program.attributes, Attribute::from_router_name(self.body_span));
         let runs_other = Condition::In(Operand::Router(name_attribute), router_values);
         for (component, added) in program.components.iter_mut().zip(&other.program.components) {
             if let ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. } = &mut component.kind
@@ -94,7 +84,10 @@ impl Policy {
 fn intern_attribute(attributes: &mut Vec<Attribute>, attribute: Attribute) -> usize {
     let quoted_symbols = attribute.quoted_symbols.clone();
     let id = intern_item(attributes, attribute, |left, right| {
-        (left.scope, &left.name, discriminant(&left.domain)) == (right.scope, &right.name, discriminant(&right.domain))
+        [left, right]
+            .iter()
+            .map(|own| (own.scope, &own.name, &own.source, discriminant(&own.domain), own.domain.is_community()))
+            .all_equal()
     });
     let known = &mut attributes[id].quoted_symbols;
     *known = known.drain(..).chain(quoted_symbols).unique_by(|&(symbol, _)| symbol).collect();

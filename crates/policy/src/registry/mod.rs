@@ -3,6 +3,7 @@
 //! An error never quotes a file of another format: a policy under review can name any `.json` or `.csv` file,
 //! including credentials.
 
+mod as_set;
 pub(crate) mod bgpq4;
 mod data_file;
 pub(crate) mod rpki;
@@ -17,6 +18,7 @@ use crate::prefix_list::has_host_bits;
 use crate::syntax::parse_prefix_text;
 use crate::{PrefixRange, poll_cancellation};
 
+pub use as_set::AsSet;
 pub(crate) use data_file::normalize_vrps;
 pub use data_file::{DataFile, DataFormat, DataRecord};
 pub(crate) use stored_vrps::VrpTable;

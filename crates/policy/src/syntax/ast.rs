@@ -10,7 +10,7 @@ use compact_str::CompactString;
 use super::segment::Segments;
 use super::{Items, PrefixEntries};
 use crate::ir::Fingerprint;
-use crate::{Comparison, PrefixRange};
+use crate::{CommunityRange, Comparison, PrefixRange};
 
 /// A range of bytes that counts from the start of the innermost segment around it, or else of the file.
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +76,8 @@ pub enum ExprKind {
     Error,
     Integer(u64),
     Symbol(String),
+    /// `65535:666` or `64500:100..199:*`.
+    Community(CommunityRange),
     Name(CompactString),
     /// `link.delay_us` or `route.hops`.
     Field(Box<(Name, Name)>),
@@ -98,6 +100,7 @@ pub enum ExprKind {
     Compare(Box<Expr>, Comparison, Box<Expr>),
     In(Box<Expr>, Box<Expr>),
     Has(Box<Expr>, Box<Expr>),
+    HasAny(Box<Expr>, Box<Expr>),
     /// A whole `if .. else if ..` chain, so that its length does not count as nesting.
     If {
         branches: Items<(Expr, Expr)>,
@@ -109,6 +112,8 @@ pub enum ExprKind {
     },
     Do(Items<Expr>),
     Map(Items<(Expr, Expr)>),
+    /// A term of a route map: `{ preference: set 120, communities: insert 64500:1 }`.
+    Term(Items<(Expr, Expr)>),
     /// `add X`, or `prepend X times COUNT`.
     Operation {
         verb: Verb,
@@ -122,15 +127,19 @@ pub enum ExprKind {
 pub enum Property {
     Length,
     Cost,
+    First,
+    Last,
 }
 
 impl Property {
-    pub const ALL: [Self; 2] = [Self::Length, Self::Cost];
+    pub const ALL: [Self; 4] = [Self::Length, Self::Cost, Self::First, Self::Last];
 
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Length => "length",
             Self::Cost => "cost",
+            Self::First => "first",
+            Self::Last => "last",
         }
     }
 }
@@ -228,14 +237,21 @@ impl ExprKind {
             Self::Integer(_) => "an integer",
             Self::Symbol(_) => "a quoted symbol",
             Self::Range(..) => "a range",
+            Self::Community(range) if range.is_single() => "a community",
+            Self::Community(_) => "a range of communities",
+            Self::Term(_) => "a term of a route map",
             Self::Prefixes(_) => "a prefix",
             Self::PrefixFile(_) | Self::Qualified(..) => "a prefix list",
             Self::List(_) => "a list",
             Self::Set(_) => "a set",
             Self::Cost(_) => "a cost table",
-            Self::Not(_) | Self::And(_) | Self::Or(_) | Self::Compare(..) | Self::In(..) | Self::Has(..) => {
-                "a condition"
-            }
+            Self::Not(_)
+            | Self::And(_)
+            | Self::Or(_)
+            | Self::Compare(..)
+            | Self::In(..)
+            | Self::Has(..)
+            | Self::HasAny(..) => "a condition",
             Self::If { .. } => "an `if`",
             Self::Match { .. } => "a `match`",
             Self::Do(_) | Self::Map(_) | Self::Operation { .. } => "an action",

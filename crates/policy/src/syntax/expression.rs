@@ -60,9 +60,11 @@ impl Parser<'_> {
         let kind = if let Some(&(_, comparison)) = COMPARISONS.iter().find(|(operator, _)| self.consume_if(operator)) {
             ExprKind::Compare(Box::new(left), comparison, self.parse_operand()?)
         } else if self.consume_if("in") {
-            ExprKind::In(Box::new(left), self.parse_operand()?)
+            ExprKind::In(Box::new(left), self.parse_range_operand()?)
         } else if self.consume_if("has") {
-            ExprKind::Has(Box::new(left), self.parse_operand()?)
+            // `any` can also be a name, or a definition with parameters.
+            let is_any = self.is_at("any") && self.peek_text(1) != "(" && self.is_operand(1) && self.consume_if("any");
+            (if is_any { ExprKind::HasAny } else { ExprKind::Has })(Box::new(left), self.parse_range_operand()?)
         } else if self.consume_if("..") {
             ExprKind::Range(Box::new(left), self.parse_operand()?)
         } else {
@@ -73,6 +75,16 @@ impl Parser<'_> {
 
     fn parse_operand(&mut self) -> Option<Box<Expr>> {
         self.parse_primary(TrailingBrace::Consume).map(Box::new)
+    }
+
+    /// Parses an operand, or a range of two.
+    fn parse_range_operand(&mut self) -> Option<Box<Expr>> {
+        let start = self.peek_token(0).span;
+        let first = self.parse_operand()?;
+        if !self.consume_if("..") {
+            return Some(first);
+        }
+        Some(Box::new(Expr { kind: ExprKind::Range(first, self.parse_operand()?), span: self.close_span(start) }))
     }
 
     fn parse_primary(&mut self, brace: TrailingBrace) -> Option<Expr> {
@@ -110,10 +122,14 @@ impl Parser<'_> {
 
     fn parse_primary_kind(&mut self, brace: TrailingBrace) -> Option<ExprKind> {
         match self.peek_token(0).kind {
+            _ if self.is_at_community() => self.parse_community(false),
             TokenKind::Integer => self.parse_integer().map(ExprKind::Integer),
             TokenKind::String => self.parse_string("a symbol").map(ExprKind::Symbol),
             TokenKind::Prefix => self.parse_prefix_entries().map(ExprKind::Prefixes),
             _ if self.is_at("[") => self.parse_delimited(["[", "]"], Self::parse_list_item).map(ExprKind::List),
+            _ if self.is_at("{") && self.is_name(1) && self.peek_text(2) == ":" => {
+                self.parse_pairs(":").map(ExprKind::Term)
+            }
             _ if self.is_at("{") => self.parse_delimited(["{", "}"], Self::parse_expression).map(ExprKind::Set),
             _ if self.is_at("if") => self.parse_if(),
             _ if self.is_at("match") => self.parse_match(),
@@ -127,7 +143,7 @@ impl Parser<'_> {
         let has_block = brace == TrailingBrace::Consume && self.is_at("{");
         let verb = Verb::ALL.into_iter().find(|verb| verb.as_str() == name.text);
         match (name.text.as_str(), verb) {
-            (_, Some(verb)) if has_block || self.is_at_operand() => self.parse_operation(verb),
+            (_, Some(verb)) if has_block || self.is_operand(0) => self.parse_operation(verb),
             ("do", _) if has_block => self.parse_braced("do", Self::parse_expression).map(ExprKind::Do),
             ("map", _) if has_block => self.parse_pairs("->").map(ExprKind::Map),
             ("cost", _) if has_block => self.parse_pairs(":").map(ExprKind::Cost),
@@ -142,17 +158,19 @@ impl Parser<'_> {
     }
 
     /// Tells `limit link.speed` from a parameter or enum value that is named `limit`.
-    fn is_at_operand(&self) -> bool {
+    fn is_operand(&self, offset: usize) -> bool {
         let is_literal = |offset| matches!(self.peek_token(offset).kind, TokenKind::Integer | TokenKind::String);
-        let starts_denial = self.is_at("deny")
-            && (self.is_name(1)
-                || is_literal(1)
-                || ["(", "not"].iter().any(|text| self.peek_text(1).eq_ignore_ascii_case(text)));
-        is_literal(0) || self.is_at("[") || self.is_at("(") || (self.is_name(0) && !starts_denial)
+        let is_among =
+            |offset, texts: &[&str]| texts.iter().any(|text| self.peek_text(offset).eq_ignore_ascii_case(text));
+        let starts_denial = || {
+            is_among(offset, &["deny"])
+                && (offset > 0 || self.is_name(1) || is_literal(1) || is_among(1, &["(", "not"]))
+        };
+        is_literal(offset) || is_among(offset, &["[", "(", "*"]) || (self.is_name(offset) && !starts_denial())
     }
 
     fn parse_operation(&mut self, verb: Verb) -> Option<ExprKind> {
-        let operand = self.parse_operand()?;
+        let operand = self.parse_range_operand()?;
         let count = if verb == Verb::Prepend && self.consume_if("times") { Some(self.parse_operand()?) } else { None };
         Some(ExprKind::Operation { verb, operand, count })
     }
@@ -177,9 +195,24 @@ impl Parser<'_> {
 
     fn parse_pairs(&mut self, separator: &str) -> Option<Items<(Expr, Expr)>> {
         self.parse_braced(separator, |parser| {
-            let key = parser.parse_primary(TrailingBrace::Consume)?;
+            let key = match parser.peek_token(0).kind {
+                TokenKind::Integer if separator == ":" => parser.parse_cost_key()?,
+                _ => parser.parse_primary(TrailingBrace::Consume)?,
+            };
             parser.expect_token(separator)?;
             Some((key, parser.parse_expression()?))
+        })
+    }
+
+    /// In `cost { 5:10, 65535:666:10 }` the last `:` of a row is its separator.
+    fn parse_cost_key(&mut self) -> Option<Expr> {
+        self.parse_nested(|parser| {
+            let start = parser.peek_token(0).span;
+            let kind = match parser.peek_text(1) == ":" && parser.peek_text(3) == ":" {
+                true => parser.parse_community(true)?,
+                false => ExprKind::Integer(parser.parse_integer()?),
+            };
+            Some(Expr { kind, span: parser.close_span(start) })
         })
     }
 

@@ -1,18 +1,18 @@
-//! Integers, strings and prefixes, and the grammar of a prefix-list file.
+//! Integers, communities, strings and prefixes, and the grammar of a prefix-list file.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
-use super::ast::{MatchType, PrefixEntry};
+use super::ast::{ExprKind, MatchType, PrefixEntry};
 use super::lexer::TokenKind;
 use super::{Parser, PrefixEntries, SyntaxSize, hash_range};
 use crate::ir::{Fingerprint, Fingerprinter};
 use crate::limits::MAX_INTEGER;
 use crate::prefix_list::has_host_bits;
 use crate::weak_cache::{find_value, insert_value};
-use crate::{Diagnostic, PrefixRange, Span};
+use crate::{CommunityRange, Diagnostic, PrefixRange, Span};
 
 /// Consecutive prefixes of this length are not parsed again after an edit beside them.
 const MIN_SHARED_RUN_BYTES: usize = 16 << 10;
@@ -36,6 +36,29 @@ impl Parser<'_> {
                 .with_label("expected decimal digits and `_`"),
         };
         self.report_error(diagnostic)
+    }
+
+    pub(super) fn is_at_community(&self) -> bool {
+        let colon_offset = if self.peek_text(1) == ".." { 3 } else { 1 };
+        self.is_at("*") || (self.peek_token(0).kind == TokenKind::Integer && self.peek_text(colon_offset) == ":")
+    }
+
+    /// Parses `FIELD:FIELD` or `FIELD:FIELD:FIELD`. If it `is_key`, the last `:` is not part of it.
+    pub(super) fn parse_community(&mut self, is_key: bool) -> Option<ExprKind> {
+        let (start, mut fields) = (self.peek_token(0).span, Vec::new());
+        while fields.is_empty() || ((!is_key || self.peek_text(2) == ":") && self.consume_if(":")) {
+            if self.consume_if("*") {
+                fields.push(None);
+                continue;
+            }
+            let first = self.parse_integer()?;
+            fields.push(Some([first, if self.consume_if("..") { self.parse_integer()? } else { first }]));
+        }
+        let span = Span { end: self.get_end() as u32, ..start };
+        match CommunityRange::new(&fields) {
+            Ok(range) => Some(ExprKind::Community(range)),
+            Err(cause) => self.report_error(Diagnostic::error(span, format!("invalid community: {cause}"))),
+        }
     }
 
     pub(super) fn parse_string(&mut self, expected: &str) -> Option<String> {

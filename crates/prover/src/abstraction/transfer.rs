@@ -165,6 +165,10 @@ impl OperationSite<'_, '_> {
                         false => Transfer::preserve_if(!is_same),
                     }
                 }
+                Operation::RemoveMatching(ref pattern) if self.summarizer.program.is_match(pattern, atom.value) => {
+                    Transfer::generate_if(Formula::from_bool(!is_true))
+                }
+                Operation::RemoveMatching(_) => Transfer::IDENTITY,
                 _ => Transfer::generate_if(TRUE),
             };
         };

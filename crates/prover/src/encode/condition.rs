@@ -99,6 +99,7 @@ impl Encoder<'_> {
                 let (left, right) = (self.encode_input(*id).clone(), self.encode_operand(*operand));
                 self.compare_values(&left, *comparison, &right)
             }
+            Condition::RouteMatches(id, pattern) => self.encode_match(*id, pattern),
             Condition::RouteHas(id, operand) => {
                 let probe = self.layout.find_probe(*id, *operand);
                 let value = self.encode_input(*id);

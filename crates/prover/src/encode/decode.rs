@@ -47,7 +47,7 @@ impl Encoder<'_> {
                 && let ComponentValue::Set(tags) = &mut candidate.weights[0].0[id]
                 && let ComponentKind::Tags { members, .. } = &self.layout.program.components[id].kind
             {
-                asn = tags.first().copied().or_else(|| self.list_other_members(id, &members.domain).next());
+                asn = tags.first().copied().or_else(|| self.list_other_members((0, id), &members.domain).next());
                 tags.extend(asn);
             }
             authorized_origins.extend(asn.map(|asn| (table, asn)));
@@ -65,7 +65,8 @@ impl Encoder<'_> {
 
     fn decode_component(&self, route: RouteIndex, id: ComponentId) -> Option<ComponentValue> {
         let component = &self.layout.program.components[id];
-        let Some(input) = self.inputs.get(&self.get_input_key(route, id)) else {
+        let key = self.get_input_key(route, id);
+        let Some(input) = self.inputs.get(&key) else {
             return Some(component.get_best_value());
         };
         let measure = self.circuit.read_word(&input.value.measure);
@@ -73,30 +74,44 @@ impl Encoder<'_> {
             _ if self.circuit.read_bit(input.value.is_absent) => ComponentValue::Absent,
             ComponentKind::Ranked(_) | ComponentKind::Number { .. } => ComponentValue::Scalar(measure),
             ComponentKind::Tags { members, .. } => {
-                ComponentValue::Set(self.decode_members(id, input, &members.domain)?)
+                ComponentValue::Set(self.decode_members(key, input, &members.domain)?)
             }
             ComponentKind::Sequence { members, .. } => {
-                let mut sequence = Vec::from_iter(self.decode_members(id, input, &members.domain)?);
+                let mut sequence = Vec::from_iter(self.decode_members(key, input, &members.domain)?);
                 sequence.resize(measure as usize, sequence.last().copied().unwrap_or_default());
                 ComponentValue::Sequence(sequence)
             }
         })
     }
 
-    fn decode_members(&self, id: ComponentId, input: &Input, domain: &Domain) -> Option<BTreeSet<Value>> {
+    fn decode_members(
+        &self,
+        key @ (_, id): (RouteIndex, ComponentId),
+        input: &Input,
+        domain: &Domain,
+    ) -> Option<BTreeSet<Value>> {
         let other_count =
             Some(self.circuit.read_word(&input.other_count)).filter(|&count| count <= MAX_MEMBER_COUNT)?;
         let probes = self.layout.probes[id].iter().zip(&input.value.members);
         let members =
             probes.filter(|&(_, &bit)| self.circuit.read_bit(bit)).map(|(&probe, _)| self.decode_operand(probe));
-        Some(members.chain(self.list_other_members(id, domain).take(other_count as usize)).collect())
+        Some(members.chain(self.list_other_members(key, domain).take(other_count as usize)).collect())
     }
 
-    /// The values of `domain` that equal no probe of component `id`.
-    fn list_other_members(&self, id: ComponentId, domain: &Domain) -> impl Iterator<Item = Value> {
+    /// The values of `domain` that equal no probe of component `id`, and match no pattern that the solution excludes.
+    fn list_other_members<'a>(
+        &'a self,
+        key @ (_, id): (RouteIndex, ComponentId),
+        domain: &'a Domain,
+    ) -> impl Iterator<Item = Value> + 'a {
         let probes: BTreeSet<_> = self.layout.probes[id].iter().map(|&probe| self.decode_operand(probe)).collect();
         let candidates: Box<dyn Iterator<Item = Value>> = match domain {
-            Domain::Integer { min, max } => Box::new(*min..=*max),
+            &Domain::Integer { min, max } => {
+                let first = self.skip_unmatched_ranges(key, min);
+                let values =
+                    std::iter::successors(Some(first), move |value| Some(self.skip_unmatched_ranges(key, value + 1)));
+                Box::new(values.take_while(move |&value| value <= max))
+            }
             Domain::Enum(values) => Box::new(values.iter().copied()),
             Domain::Symbol { .. } => Box::new(self.layout.program.symbols.len() as Value..),
         };

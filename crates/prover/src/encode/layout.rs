@@ -8,6 +8,7 @@ use metaroute_policy::{
 };
 
 use super::members::list_symbol_sources;
+use super::pattern::list_pattern_probes;
 use crate::slice::{Slice, SlicedAction, Test};
 
 #[derive(Clone)]
@@ -134,6 +135,7 @@ impl<'a> Layout<'a> {
                 let origins = self.program.prefix_lists[table].split_by_origin();
                 self.probes[id].extend(origins.iter().map(|&(asn, _)| Operand::Constant(asn.into())))
             }
+            Condition::RouteMatches(id, pattern) => self.probes[*id].extend(list_pattern_probes(self.program, pattern)),
             Condition::RouteHas(id, operand) => self.probes[*id].push(*operand),
             _ => {}
         }

@@ -10,13 +10,14 @@ mod decode;
 mod layout;
 mod members;
 mod operation;
+mod pattern;
 mod weight;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ipnet::IpNet;
-use metaroute_policy::{ComponentId, Condition, Operand, PrefixListId};
+use metaroute_policy::{ComponentId, Condition, MemberPattern, Operand, PrefixListId};
 
 use crate::circuit::{Bit, Circuit, Word};
 use crate::slice::Slice;
@@ -59,6 +60,8 @@ pub(crate) struct Encoder<'a> {
     route: RouteIndex,
     attributes: BTreeMap<Operand, SymbolicValue>,
     inputs: BTreeMap<(RouteIndex, ComponentId), Input>,
+    /// The result of each pattern for an input.
+    matches: BTreeMap<((RouteIndex, ComponentId), MemberPattern), Bit>,
     /// Whether the prefix is in each list that has been read.
     prefix_lists: BTreeMap<PrefixListId, Bit>,
     /// Each lookup in a VRP table, with the origin AS and the result.
@@ -80,6 +83,7 @@ impl<'a> Encoder<'a> {
             route: 0,
             attributes: BTreeMap::new(),
             inputs: BTreeMap::new(),
+            matches: BTreeMap::new(),
             prefix_lists: BTreeMap::new(),
             origin_tests: Vec::new(),
             prefix_choices: Vec::new(),

@@ -35,6 +35,7 @@ impl Encoder<'_> {
             }
             Operation::Insert(tag) => self.change_tag(id, value, tag, true),
             Operation::Remove(tag) => self.change_tag(id, value, tag, false),
+            Operation::RemoveMatching(ref pattern) => self.remove_matches(id, value, pattern),
             Operation::Prepend { operand, count, .. } => return self.apply_prepend(id, value, operand, count),
         }
         self.circuit.false_bit

@@ -4,7 +4,7 @@ use ipnet::IpNet;
 use itertools::{Itertools, iproduct};
 use metaroute_policy::{Algebra, Policy};
 use metaroute_prover::{Finding, Proof, Rejection, Verdict, is_accepted, prove};
-use metaroute_testing::{Safety, Scale, compile_policy, create_rng, for_each_seed, generate_policy};
+use metaroute_testing::{RandomCase, Safety, Scale, compile_policy, create_rng, for_each_seed, generate_policy};
 use rand::Rng;
 
 use crate::enumeration::Universe;
@@ -80,6 +80,26 @@ fn large_domains_are_decided() {
         let policy = compile_policy(&source);
         assert_explained(&policy, &prove(&policy), &source);
     });
+}
+
+/// An accepted policy ranks each extension worse on random networks, and a rejection has a witness.
+#[test]
+fn route_maps_are_decided() {
+    let mut accepted_count = 0;
+    for_each_seed(200, |seed| {
+        let safe_source = generate_policy(seed, Scale::Bgp, Safety::Accepted);
+        assert!(is_accepted(&compile_policy(&safe_source)), "{safe_source}");
+        let mut case = RandomCase::from_scale(create_rng(seed), Scale::Bgp);
+        let source = generate_policy(seed, Scale::Bgp, Safety::UsuallyAccepted);
+        case.edit_policy(|_| source.clone());
+        let proof = prove(&case.policy);
+        assert_explained(&case.policy, &proof, &source);
+        if matches!(proof.strictly_monotonic, Finding::Holds) {
+            accepted_count += 1;
+            case.solve_oracle().assert_ranks_rise(&case.policy.program);
+        }
+    });
+    assert!((40..160).contains(&accepted_count), "{accepted_count}");
 }
 
 /// The policy is safe exactly if no prefix is in the first two lists and outside the third.

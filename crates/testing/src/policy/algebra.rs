@@ -10,7 +10,7 @@ impl Generator {
     pub(super) fn generate_root(&mut self) -> String {
         let component_count = self.rng.random_range(match self.scale {
             Scale::Small => 1..=3,
-            Scale::Medium => 1..=5,
+            Scale::Medium | Scale::Bgp => 1..=5,
             Scale::Large => 3..=8,
         });
         let guarantee = if self.safety == Safety::Arbitrary { Guarantee::None } else { Guarantee::StrictlyMonotonic };

@@ -47,7 +47,7 @@ impl Attribute {
 pub(super) fn list_attributes(scale: Scale) -> Vec<Attribute> {
     let (narrow, wide, capacity) = match scale {
         Scale::Small => (2, 3, 3),
-        Scale::Medium => (5, 40, 6),
+        Scale::Medium | Scale::Bgp => (5, 40, 6),
         Scale::Large => (1_000, 5_000_000_000, 1_024),
     };
     let integer = |min, max| Domain::Integer { min, max };

@@ -102,7 +102,7 @@ impl Generator {
     fn generate_number_head(&mut self, kind: Kind) -> (Domain, String) {
         let max = self.choose(match (self.scale, kind) {
             (Scale::Small, _) => &[1, 2, 3, 3, 4],
-            (Scale::Medium, _) => &[5, 15, 40, 255, 256, 1_000, 65_535, 16_000_000],
+            (Scale::Medium | Scale::Bgp, _) => &[5, 15, 40, 255, 256, 1_000, 65_535, 16_000_000],
             (Scale::Large, Kind::Reliability) => &[1_000, 1_024, 999_983, 1_000_000_000],
             (Scale::Large, _) => &[1_000, (1 << 31) - 1, (1 << 32) - 1, 1 << 32, 5_000_000_000, 1 << 48],
         });

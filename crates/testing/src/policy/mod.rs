@@ -2,6 +2,7 @@
 
 mod algebra;
 mod attributes;
+mod bgp;
 mod component;
 mod condition;
 mod editable;
@@ -15,6 +16,7 @@ use rand::Rng;
 use crate::{TestRng, create_rng};
 
 use attributes::{Attribute, Domain};
+pub(crate) use bgp::list_communities;
 use component::Component;
 pub(crate) use editable::EditablePolicy;
 
@@ -27,6 +29,8 @@ pub enum Scale {
     Medium,
     /// Integers over 32 bits, 1,024 symbols and up to 8 components.
     Large,
+    /// Not a size but a style: a route map with communities, AS paths and columns that list several values.
+    Bgp,
 }
 
 /// Which verdict random policies tend to get.
@@ -42,6 +46,9 @@ pub enum Safety {
 
 /// The source text of a random policy. Equal arguments give equal text.
 pub fn generate_policy(seed: u64, scale: Scale, safety: Safety) -> String {
+    if scale == Scale::Bgp {
+        return bgp::generate_bgp_policy(seed, safety);
+    }
     let mut generator = Generator::new(seed, scale, safety);
     let body = generator.generate_root();
     let declarations: String = generator.attributes.iter().map(Attribute::format_declaration).collect();
@@ -165,5 +172,8 @@ impl Generator {
 
 /// Declares every attribute that a random policy of `scale` may read.
 pub(crate) fn format_all_declarations(scale: Scale) -> String {
+    if scale == Scale::Bgp {
+        return bgp::DECLARATIONS.to_owned();
+    }
     attributes::list_attributes(scale).iter().map(Attribute::format_declaration).collect()
 }

@@ -270,7 +270,7 @@ impl<'a> Checker<'a> {
         let declared = &self.program.attributes[..self.declared_attribute_count];
         (declared.len(), self.signatures.len(), self.bindings.len()).hash(&mut state);
         for attribute in declared {
-            (attribute.scope, &attribute.name, attribute.is_optional).hash(&mut state);
+            (attribute.scope, &attribute.name, &attribute.source, attribute.is_optional).hash(&mut state);
             hash_domain(&attribute.domain, &mut state);
         }
         for signature in &self.signatures {
@@ -278,8 +278,8 @@ impl<'a> Checker<'a> {
                 .hash(&mut state);
             hash_domain(&signature.value_type.domain, &mut state);
             match &*signature.kind {
-                // No rule reads the costs.
-                kind @ ComponentKind::Tags { .. } => discriminant(kind).hash(&mut state),
+                // No rule reads the cost of one tag.
+                kind @ ComponentKind::Tags { .. } => (discriminant(kind), kind.is_unranked_set()).hash(&mut state),
                 kind => kind.hash(&mut state),
             }
         }
