@@ -3,9 +3,13 @@
 use crate::Model;
 use crate::compile::{ExtensionId, Insertion};
 use crate::graph::NodeIndex;
+use crate::simd::{prefetch_item, prefetch_slice};
 use itertools::Itertools;
 use metaroute_network::ArcId;
 use std::{ops::Range, sync::Arc};
+
+/// In entries.
+const OFFSET_PREFETCH_DISTANCE: usize = 32;
 
 /// An arc, seen from one of its ends.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -32,6 +36,10 @@ pub(crate) enum Reach {
     Immediate,
     /// Once the sender's group has settled.
     Deferred,
+}
+
+impl Reach {
+    pub(crate) const ALL: [Self; 2] = [Self::Immediate, Self::Deferred];
 }
 
 /// The edges are sorted by node, then by [`Reach`]. A clone shares each array until it changes.
@@ -90,7 +98,18 @@ impl Adjacency {
         self.offsets[part] as usize..self.offsets[part + 1] as usize
     }
 
-    fn find_edge(&self, node: NodeIndex, arc: ArcId) -> Option<usize> {
+    /// Loads the edges of `node`, and the offsets of the nodes around it.
+    #[inline(always)]
+    pub(crate) fn prefetch_node(&self, node: NodeIndex, leading_operand_count: usize) {
+        let (indexes, part) = (self.get_range(node), 2 * node as usize);
+        prefetch_item(&self.offsets, part + OFFSET_PREFETCH_DISTANCE);
+        prefetch_item(&self.offsets, part.wrapping_sub(OFFSET_PREFETCH_DISTANCE));
+        let operand_indexes = indexes.start * leading_operand_count..indexes.end * leading_operand_count;
+        prefetch_slice(&self.leading_operands[operand_indexes], usize::MAX);
+        prefetch_slice(&self.edges[indexes], usize::MAX);
+    }
+
+    pub(crate) fn find_edge(&self, node: NodeIndex, arc: ArcId) -> Option<usize> {
         self.get_range(node).find(|&index| self.arcs[index] == arc)
     }
 
@@ -114,7 +133,7 @@ impl Adjacency {
 }
 
 /// Writes `items` from `start` on. A shared `array` is copied only if that changes it.
-fn write_items<T: Copy + PartialEq>(array: &mut Arc<[T]>, start: usize, items: &[T]) {
+pub(crate) fn write_items<T: Copy + PartialEq>(array: &mut Arc<[T]>, start: usize, items: &[T]) {
     if !array[start..].starts_with(items) {
         Arc::make_mut(array)[start..][..items.len()].copy_from_slice(items);
     }

@@ -3,9 +3,11 @@
 use crate::adjacency::{Adjacency, Edge, Reach};
 use crate::block::Block;
 use crate::compile::{ExtensionId, Extensions};
+use crate::gates::{GateIndex, Gates, NO_GATE};
 use crate::schedule::{GroupPhases, GroupRoles, SAMPLE_COUNT, Schedule, compute_mean_loads, order_by_topology};
 use crate::simd::iterate_lanes;
 use crate::table::{FIRST_ARC_SLOT, TableFormat};
+use crate::translation::Translation;
 use crate::{Classes, Model, Selection};
 use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId, RouterId};
@@ -45,6 +47,7 @@ pub(crate) struct Graph {
     /// The edges of each node and reach are sorted by extension, so that they share the result of its steps. An edge
     /// whose extension is replaced keeps its index.
     pub(crate) outgoing: Adjacency,
+    pub(crate) gates: Gates,
     /// The digest term of each outgoing edge, so that the audit reads them in sequence.
     pub(crate) outgoing_hashes: Arc<[u64]>,
     pub(crate) format: Arc<TableFormat>,
@@ -64,17 +67,13 @@ pub(crate) struct NodeProperties {
 impl Graph {
     /// Builds the graph that hosts every router, and learns its schedule.
     pub(crate) fn new_full(model: &Model) -> Self {
-        let (schedule, mean_loads, permissive_arcs) = Self::new_unscheduled(model).learn_schedule(model);
-        Self {
-            mean_loads: mean_loads.into(),
-            permissive_arcs: permissive_arcs.into(),
-            ..Self::build_full(model, schedule)
-        }
+        Self::new_unscheduled(model).apply_samples(model)
     }
 
     /// Builds the graph that hosts every router, without running the policy.
     pub(crate) fn new_unscheduled(model: &Model) -> Self {
-        Self::build_full(model, Schedule { groups: vec![order_by_topology(model.network())], level_count: 0 })
+        let schedule = Schedule { groups: vec![order_by_topology(model.network())], level_count: 0 };
+        Self::build_full(model, schedule, Arc::default())
     }
 
     /// Returns this full graph of `old` as one of `model`, unless the networks, the layouts, the usable arcs or many
@@ -95,6 +94,7 @@ impl Graph {
             }
             if let Some(edge) = graph.incoming.reload_edge(model, self.get_node(network.get_receiver(arc)), arc) {
                 graph.outgoing.reload_edge(model, edge.node, arc);
+                graph.gates.reload_edge(model, &graph.outgoing, edge.node, graph.outgoing.find_edge(edge.node, arc)?);
                 graph.properties[edge.node as usize].operand_bound |= edge.last_operand;
             }
         }
@@ -114,21 +114,24 @@ impl Graph {
         };
         let filter_group = |group| full_graph.routers[Range::clone(group)].iter().copied().filter(has_node).collect();
         let groups = full_graph.groups.iter().map(filter_group).collect();
-        Self::build(model, Schedule { groups, level_count: full_graph.roles.level_count }, &is_hosted, is_cut)
+        let schedule = Schedule { groups, level_count: full_graph.roles.level_count };
+        Self::build(model, (schedule, full_graph.gates.indexes.clone()), &is_hosted, is_cut)
     }
 
     /// Builds the graph that hosts every router. Each of `groups` replaces that of this graph.
-    pub(crate) fn rebuild_full(&self, model: &Model, groups: Vec<Vec<RouterId>>) -> Self {
-        Self::build_full(model, Schedule { groups, level_count: self.roles.level_count })
+    pub(crate) fn rebuild_full(&self, model: &Model, groups: Vec<Vec<RouterId>>, translation: &Translation) -> Self {
+        let find_gate_index = |arc| self.gates.indexes.get(translation.find_old_arc(arc)? as usize).copied();
+        let gate_indexes = (0..model.network().arc_count() as ArcId).map(|arc| find_gate_index(arc).unwrap_or(NO_GATE));
+        Self::build_full(model, Schedule { groups, level_count: self.roles.level_count }, gate_indexes.collect())
     }
 
-    fn build_full(model: &Model, schedule: Schedule) -> Self {
-        Self::build(model, schedule, |_| true, |_| false)
+    fn build_full(model: &Model, schedule: Schedule, gate_indexes: Arc<[GateIndex]>) -> Self {
+        Self::build(model, (schedule, gate_indexes), |_| true, |_| false)
     }
 
     fn build(
         model: &Model,
-        schedule: Schedule,
+        (schedule, gate_indexes): (Schedule, Arc<[GateIndex]>),
         is_hosted: impl Fn(RouterId) -> bool,
         is_cut: impl Fn(ArcId) -> bool,
     ) -> Self {
@@ -179,6 +182,7 @@ impl Graph {
             live_count: hosted.iter().filter(|&&router| network.is_router_live(router)).count() as u64,
             incoming: Adjacency::new(model, node_count, entries.iter().chain(&path_entries).copied(), false),
             outgoing_hashes: outgoing.arcs.iter().map(|&arc| network.get_arc_hash(arc)).collect(),
+            gates: Gates::new(model, (&outgoing, routers.len()), gate_indexes),
             outgoing,
             table_bytes: format.bytes.iter().map(|&(index, shift)| (get_node(hosted[index as usize]), shift)).collect(),
             routers,
@@ -193,9 +197,9 @@ impl Graph {
         }
     }
 
-    /// Learns a schedule, the mean loads and the permissive arcs from a few destinations, spread evenly over those that have
-    /// an origination.
-    fn learn_schedule(&self, model: &Model) -> (Schedule, Vec<u32>, Vec<ArcId>) {
+    /// Returns the full graph with the schedule, the gates, the mean loads and the permissive arcs that it learns from a few
+    /// destinations, spread evenly over those that have an origination.
+    fn apply_samples(&self, model: &Model) -> Self {
         let (network, count) = (model.network(), model.network().destination_count() as DestinationId);
         let find_sample = |start| (start..count).find(|&destination| !network.get_originations(destination).is_empty());
         let samples = (0..count).step_by(count as usize / SAMPLE_COUNT + 1).filter_map(find_sample).collect_vec();
@@ -205,6 +209,7 @@ impl Graph {
         block.converge(model, self);
         let mut trees = vec![vec![None; self.routers.len()]; classes.len()];
         let (mut dense_arcs, mut permissive_arcs) = (Vec::new(), Vec::new());
+        let mut gate_indexes = vec![NO_GATE; network.arc_count()];
         for (node, &router) in (0..).zip(&self.routers) {
             let mut next_hops = [None; SAMPLE_COUNT];
             for (lane, (tree, next_hop)) in trees.iter_mut().zip(&mut next_hops).enumerate() {
@@ -222,6 +227,8 @@ impl Graph {
                     iterate_lanes(routed & !offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
                 let is_permissive = refused_count as u32 * PERMISSIVE_ARC_FRACTION < offered.count_ones();
                 permissive_arcs.extend(is_permissive.then_some(self.outgoing.arcs[index]));
+                gate_indexes[self.outgoing.arcs[index] as usize] =
+                    block.choose_gate((model, self), (node, index), [routed, offered]);
                 let useful_count = iterate_lanes(offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
                 let is_dense = useful_count as u32 * DENSE_ARC_FRACTION > routed.count_ones();
                 dense_arcs.extend(is_dense.then_some([router, receiver]));
@@ -229,7 +236,9 @@ impl Graph {
         }
         let mean_loads = compute_mean_loads(network, &trees);
         permissive_arcs.sort_unstable();
-        (Schedule::learn(network, self.routers.clone(), trees, dense_arcs), mean_loads, permissive_arcs)
+        let schedule = Schedule::learn(network, self.routers.clone(), trees, dense_arcs);
+        let graph = Self::build_full(model, schedule, gate_indexes.into());
+        Self { mean_loads: mean_loads.into(), permissive_arcs: permissive_arcs.into(), ..graph }
     }
 
     #[inline(always)]

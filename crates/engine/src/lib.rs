@@ -27,6 +27,7 @@ mod classes;
 mod compile;
 mod difference;
 mod external;
+mod gates;
 mod graph;
 mod lane_codec;
 mod lane_hashes;

@@ -3,23 +3,22 @@
 //! Each takes a table lookup for each lane. The edges of a router repeat the same ones on the same sets, so each
 //! operation keeps its last operand and result in every lane, and looks up only the lanes whose operand has changed.
 
-use crate::compile::{Bits, SetTable};
+use crate::compile::{Bits, MemberFilter, SetTable};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
 use std::ops::{Deref, DerefMut};
 
 /// The number of operations whose results are kept. It is prime, so that all bits of a key choose its entry.
 const MEMO_COUNT: usize = 31;
-/// A test of more members than this is one operation that is not kept, instead of one for each.
-const MAX_SEPARATE_TEST_COUNT: usize = 4;
-/// A test of more members than this would fill its Bloom filter.
+/// A test of more members than this would take longer to compute its filter than to search the sets.
 const MAX_FILTERED_MEMBER_COUNT: usize = 64;
+/// Only a test of at most this many members can earn them filter bits of their own.
+const MAX_COUNTED_MEMBER_COUNT: usize = 4;
 /// No masked word has this value.
 const NO_OPERANDS: Word = Word([u64::MAX; LANE_COUNT]);
 
 #[derive(Clone, Copy)]
 enum Operation {
     GetFilter,
-    Test,
     Insert,
     Remove,
 }
@@ -30,11 +29,15 @@ struct Memo {
     results: Word,
 }
 
+struct Memos {
+    /// Identifies the operation, the member and the field of each of `items`.
+    keys: [Option<u64>; MEMO_COUNT],
+    items: Vec<Memo>,
+}
+
 pub(crate) struct SetLanes {
     table: SetTable,
-    /// Identifies the operation, the member and the field of each memo.
-    keys: [Option<u64>; MEMO_COUNT],
-    memos: Vec<Memo>,
+    memos: Memos,
 }
 
 impl Deref for SetLanes {
@@ -51,49 +54,85 @@ impl DerefMut for SetLanes {
     }
 }
 
+impl Memos {
+    /// Returns the results of an operation, and those of `lanes` in which the caller must compute them for `operands`.
+    #[inline(always)]
+    fn load_results(
+        &mut self,
+        simd: impl Simd,
+        (operation, member): (Operation, u32),
+        (operands, bits): (&Word, Bits),
+        lanes: LaneMask,
+    ) -> (&mut Word, LaneMask) {
+        let first_bit = 64 * bits.word as u64 + u64::from(bits.shift());
+        let key = u64::from(member) << 32 | first_bit << 2 | operation as u64;
+        let index = (key % MEMO_COUNT as u64) as usize;
+        let memo = &mut self.items[index];
+        if self.keys[index].replace(key) != Some(key) {
+            memo.operands = NO_OPERANDS;
+        }
+        let missing = lanes & !simd.compare_equal(&memo.operands, operands);
+        if missing != 0 {
+            simd.copy_lanes(&mut memo.operands, missing, operands);
+        }
+        (&mut memo.results, missing)
+    }
+}
+
 impl SetLanes {
     pub(crate) fn new(table: SetTable) -> Self {
-        let memos = vec![Memo { operands: NO_OPERANDS, results: NO_OPERANDS }; MEMO_COUNT];
-        Self { table, keys: [None; MEMO_COUNT], memos }
+        let items = vec![Memo { operands: NO_OPERANDS, results: NO_OPERANDS }; MEMO_COUNT];
+        Self { table, memos: Memos { keys: [None; MEMO_COUNT], items } }
     }
 
     /// Forgets the sets whose id exceeds `len`, and all results.
     pub(crate) fn truncate(&mut self, len: usize) {
         self.table.truncate(len);
-        self.keys.fill(None);
+        self.memos.keys.fill(None);
     }
 
-    /// Returns a Bloom filter of `members`. It is 0 for most tests, whose members no set of the block has.
+    /// Returns the filter of `members`. It has no bits for most tests, whose members no set of the block has.
     #[inline(always)]
-    pub(crate) fn compute_test_filter(&self, members: &[u32]) -> u64 {
-        if members.len() > MAX_FILTERED_MEMBER_COUNT { u64::MAX } else { self.table.compute_filter(members) }
+    pub(crate) fn compute_test_filter(&self, members: &[u32]) -> MemberFilter {
+        match members.len() > MAX_FILTERED_MEMBER_COUNT {
+            true => MemberFilter { bits: u64::MAX, first_set: 1 },
+            false => self.table.compute_filter(members),
+        }
     }
 
     /// Returns those of `lanes` whose set in `bits` has any of the sorted `members`, which have `filter`.
     #[inline(always)]
-    pub(crate) fn find_member_lanes<S: Simd>(
+    pub(crate) fn find_member_lanes(
         &mut self,
-        simd: S,
+        simd: impl Simd,
         (word, bits): (&Word, Bits),
-        (members, filter): (&[u32], u64),
+        (members, filter): (&[u32], MemberFilter),
         lanes: LaneMask,
     ) -> LaneMask {
-        let filters =
-            self.map_sets(simd, (Operation::GetFilter, 0), (word, bits), lanes, |table, set| table.get_filter(set));
-        let (candidates, mut passed) = (lanes & !simd.match_bits(filters, filter, 0), 0);
-        if members.len() > MAX_SEPARATE_TEST_COUNT || candidates.count_ones() <= 2 {
-            for lane in iterate_lanes(candidates) {
-                let set = ((word.0[lane] & bits.mask) >> bits.shift()) as u32;
-                passed |= LaneMask::from(self.table.has_any_member(set, members, filter)) << lane;
-            }
+        let operands = simd.mask_and_add(word, bits.mask, 0);
+        let first_operands = Word([u64::from(filter.first_set) << bits.shift(); LANE_COUNT]);
+        let lanes = lanes & !simd.compare_less(&operands, &first_operands);
+        if lanes == 0 {
+            return 0;
+        }
+        let (filters, missing) = self.memos.load_results(simd, (Operation::GetFilter, 0), (&operands, bits), lanes);
+        if missing != 0 {
+            simd.gather_lanes(filters, missing, self.table.filters(), (&operands, bits.shift()));
+        }
+        let exact_bits = if members.len() > MAX_FILTERED_MEMBER_COUNT { 0 } else { MemberFilter::EXACT_BITS };
+        let mut passed = lanes & !simd.match_bits(filters, filter.bits & exact_bits, 0);
+        let candidates = lanes & !passed & !simd.match_bits(filters, filter.bits & !exact_bits, 0);
+        if candidates == 0 {
             return passed;
         }
-        for &member in members {
-            let filter = self.table.compute_filter(&[member]);
-            let has_member = |table: &mut SetTable, set| table.has_any_member(set, &[member], filter).into();
-            let undecided = candidates & !passed;
-            let results = self.map_sets(simd, (Operation::Test, member), (word, bits), undecided, has_member);
-            passed |= undecided & simd.match_bits(results, 1, 1);
+        for lane in iterate_lanes(candidates) {
+            let set = (operands.0[lane] >> bits.shift()) as u32;
+            passed |= LaneMask::from(self.table.has_any_member(set, members, filter)) << lane;
+        }
+        for &member in members.iter().filter(|_| members.len() <= MAX_COUNTED_MEMBER_COUNT) {
+            if self.table.count_search(member) {
+                self.memos.keys.fill(None);
+            }
         }
         passed
     }
@@ -107,44 +146,86 @@ impl SetLanes {
         (member, is_member): (u32, bool),
         lanes: LaneMask,
     ) {
-        if !is_member && self.table.compute_filter(&[member]) == 0 {
+        let (table, shift) = (&mut self.table, bits.shift());
+        if !is_member && !table.is_used(member) {
             return;
         }
+        let first_operand = word.0[lanes.trailing_zeros() as usize % LANE_COUNT] & bits.mask;
+        if lanes & !simd.match_bits(word, bits.mask, first_operand) == 0 {
+            let set = table.set_membership((first_operand >> shift) as u32, member, is_member);
+            return simd.copy_lanes(word, lanes, &simd.mask_and_add(word, !bits.mask, u64::from(set) << shift));
+        }
+        let operands = simd.mask_and_add(word, bits.mask, 0);
         let operation = if is_member { Operation::Insert } else { Operation::Remove };
-        let results = self.map_sets(simd, (operation, member), (word, bits), lanes, |table, set| {
-            u64::from(table.set_membership(set, member, is_member)) << bits.shift()
-        });
+        let (results, mut missing) = self.memos.load_results(simd, (operation, member), (&operands, bits), lanes);
+        if missing != 0 && is_member {
+            let mut found_results = *results;
+            for [parent, child] in table.list_children(member) {
+                let found = missing & simd.match_bits(&operands, u64::MAX, u64::from(parent) << shift);
+                simd.copy_lanes(&mut found_results, found, &Word([u64::from(child) << shift; LANE_COUNT]));
+                missing &= !found;
+            }
+            *results = found_results;
+        }
+        let mut last = (u64::MAX, 0);
+        for lane in iterate_lanes(missing) {
+            if last.0 != operands.0[lane] {
+                let set = table.set_membership((operands.0[lane] >> shift) as u32, member, is_member);
+                last = (operands.0[lane], u64::from(set) << shift);
+            }
+            results.0[lane] = last.1;
+        }
         for lane in S::list_first_lanes() {
             let old = simd.load(word, lane);
             let new = simd.or(simd.and(old, simd.broadcast(!bits.mask)), simd.load(results, lane));
             simd.store(word, lane, simd.blend(simd.unpack_mask(lanes >> lane), new, old));
         }
     }
+}
 
-    /// Returns a word with the result of `compute` for the set in each of `lanes`.
-    #[inline(always)]
-    fn map_sets<S: Simd>(
-        &mut self,
-        simd: S,
-        (operation, member): (Operation, u32),
-        (word, bits): (&Word, Bits),
-        lanes: LaneMask,
-        compute: impl Fn(&mut SetTable, u32) -> u64,
-    ) -> &Word {
-        let first_bit = 64 * bits.word as u64 + u64::from(bits.shift());
-        let key = u64::from(member) << 32 | first_bit << 2 | operation as u64;
-        let index = (key % MEMO_COUNT as u64) as usize;
-        let (memo, operands) = (&mut self.memos[index], simd.mask_and_add(word, bits.mask, 0));
-        if self.keys[index].replace(key) != Some(key) {
-            memo.operands = NO_OPERANDS;
-        }
-        let missing = lanes & !simd.compare_equal(&memo.operands, &operands);
-        if missing != 0 {
-            for lane in iterate_lanes(missing) {
-                memo.results.0[lane] = compute(&mut self.table, (operands.0[lane] >> bits.shift()) as u32);
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simd::{InstructionSet, dispatch_simd};
+    use itertools::Itertools;
+    use rand::Rng;
+    use std::collections::BTreeSet;
+
+    /// The operations are numerous enough for members to outgrow their runs, and to get filter bits of their own.
+    fn check_random_operations(simd: impl Simd) {
+        let (rng, bits) = (&mut metaroute_testing::create_rng(1), Bits { word: 0, mask: 0xffff_ffff << 32 });
+        let mut sets = SetLanes::new(SetTable::default());
+        for _ in 0..3 {
+            sets.truncate(0);
+            let (mut word, mut expected) = (Word([7; LANE_COUNT]), vec![BTreeSet::new(); LANE_COUNT]);
+            for _ in 0..20_000 {
+                let (member, lanes) = (rng.random_range(0..100), rng.random::<LaneMask>() >> rng.random_range(0..24));
+                let is_member = rng.random_bool(0.1);
+                sets.set_membership(simd, (&mut word, bits), (member, is_member), lanes);
+                for lane in iterate_lanes(lanes) {
+                    if is_member {
+                        expected[lane].insert(member)
+                    } else {
+                        expected[lane].remove(&member)
+                    };
+                }
+                let (count, end) = [(1, 25), (1, 110), (3, 25), (200, 110)][rng.random_range(0..4)];
+                let members = (0..count).map(|_| rng.random_range(0..end)).sorted().dedup().collect_vec();
+                let has_member = |&lane: &usize| members.iter().any(|member| expected[lane].contains(member));
+                let filter = sets.compute_test_filter(&members);
+                let passed = sets.find_member_lanes(simd, (&word, bits), (&members, filter), lanes);
+                assert_eq!(iterate_lanes(passed).collect_vec(), iterate_lanes(lanes).filter(has_member).collect_vec());
             }
-            simd.copy_lanes(&mut memo.operands, missing, &operands);
+            assert!(word.0.iter().all(|value| value & !bits.mask == 7));
         }
-        &memo.results
+        let filter = sets.compute_filter(&(0..100).collect_vec());
+        assert_ne!(filter.bits & MemberFilter::EXACT_BITS, 0);
+    }
+
+    #[test]
+    fn operations_match_ordinary_sets() {
+        for &instruction_set in InstructionSet::list_supported() {
+            dispatch_simd!(instruction_set, |simd| check_random_operations(simd));
+        }
     }
 }

@@ -79,7 +79,7 @@ impl Simulation {
         }
         let old_groups = self.graph.groups.iter().map(|group| &self.graph.routers[group.clone()]);
         match translation.translate_groups(old_groups).filter(|_| old.layout.registers == model.layout.registers) {
-            Some(groups) => Arc::new(self.graph.rebuild_full(model, groups)),
+            Some(groups) => Arc::new(self.graph.rebuild_full(model, groups, translation)),
             None => model.full_graph().clone(),
         }
     }

@@ -3,10 +3,10 @@
 use super::Block;
 
 use super::kernel::{Kernel, Variant, dispatch_kernel};
-use crate::adjacency::Edge;
+use crate::adjacency::{Edge, Reach};
 use crate::compile::Extensions;
 use crate::graph::{Graph, NodeIndex};
-use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
+use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes, prefetch_item, prefetch_slice};
 use crate::table::{Findings, PROHIBITED_SLOT};
 use crate::{Model, ViolationKind};
 
@@ -79,7 +79,10 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         let (mut routed_counts, mut hash_sums) = (Word([0; LANE_COUNT]), Word([0; LANE_COUNT]));
         let mut faults = vec![Faults::default(); self.graph.routers.len()];
         for node in 0..self.graph.routers.len() as NodeIndex {
-            self.prefetch_later_row(routes, node);
+            if let Some(later_node) = self.prefetch_node(routes, node, true).filter(|_| self.has_wide_rows()) {
+                prefetch_item(&faults, later_node);
+                prefetch_slice(&hashes[outgoing.get_range(later_node as NodeIndex)], usize::MAX);
+            }
             let source = self.get_row(routes, node);
             let routed = self.find_routed_lanes(source);
             if self.graph.is_hosted(node) {
@@ -91,26 +94,32 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                 let hash = network.get_origin_hash(self.graph.routers[node as usize]);
                 faults[node as usize].record_candidate(self.check_offer(source, &offer, hash, &mut hash_sums));
             }
-            self.for_each_offer(
-                (node, outgoing.get_range(node)),
-                source,
-                routed,
-                scratch,
-                #[inline(always)]
-                |index, edge, offer| {
-                    self.prefetch_edges(routes, index);
-                    if offer.lanes == 0 {
-                        return;
-                    }
-                    let (row, faults) = (self.get_row(routes, edge.node), &mut faults[edge.node as usize]);
-                    let hash = hashes[index];
-                    let [better, selected] = self.check_offer(row, offer, hash, &mut hash_sums);
-                    faults.record_candidate([better, selected]);
-                    if !self.is_positive_addition(edge) {
-                        faults.not_descending |= selected & !self.compare_ranks(source, row);
-                    }
-                },
-            );
+            for reach in Reach::ALL {
+                let indexes = outgoing.get_part(node, reach);
+                if indexes.is_empty() || self.apply_part_gate((node, reach), source, routed) == 0 {
+                    continue;
+                }
+                self.for_each_offer(
+                    (node, indexes),
+                    source,
+                    routed,
+                    scratch,
+                    #[inline(always)]
+                    |index, edge, offer| {
+                        self.prefetch_edge((routes, &faults), index);
+                        if offer.lanes == 0 {
+                            return;
+                        }
+                        let (row, faults) = (self.get_row(routes, edge.node), &mut faults[edge.node as usize]);
+                        let hash = hashes[index];
+                        let [better, selected] = self.check_offer(row, offer, hash, &mut hash_sums);
+                        faults.record_candidate([better, selected]);
+                        if !self.is_positive_addition(edge) {
+                            faults.not_descending |= selected & !self.compare_ranks(source, row);
+                        }
+                    },
+                );
+            }
         }
         Sums { routed_counts, hash_sums, faults }
     }

@@ -50,25 +50,6 @@ impl Block {
         })
     }
 
-    /// Returns the routed lanes of `node`, and those that the policy lets pass over each of its outgoing edges.
-    pub(crate) fn list_offered_lanes(
-        &mut self,
-        (model, graph): (&Model, &Graph),
-        node: NodeIndex,
-    ) -> (LaneMask, Vec<LaneMask>) {
-        let (state, indexes) = (&mut self.state, graph.outgoing.get_range(node));
-        let mut offers = Vec::with_capacity(indexes.len());
-        let routed = dispatch_kernel!(self, model, graph, |kernel| {
-            let source = kernel.get_row(&state.routes, node);
-            let routed = kernel.find_routed_lanes(source);
-            kernel.for_each_offer((node, indexes), source, routed, &mut state.scratch, |_, _, offer| {
-                offers.push(offer.lanes)
-            });
-            routed
-        });
-        (routed, offers)
-    }
-
     /// Appends the selections of the hosted `node` in `lanes`, except the prohibited ones.
     #[inline]
     pub(crate) fn list_slots(

@@ -3,21 +3,16 @@
 use super::interpreter::Interpreter;
 use super::kernel::{Kernel, Variant};
 use super::offer::Offer;
-use crate::adjacency::{Adjacency, Edge};
+use crate::adjacency::{Adjacency, Edge, Reach};
 use crate::compile::{ExtensionId, Extensions, Insertion, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
+use crate::gates::EdgeHint;
 use crate::graph::NodeIndex;
-use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, prefetch_slice};
+use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 use crate::table::ORIGINATED_SLOT;
 use std::ops::Range;
 
 /// A first key that loses even to a prohibited route, whatever its slot.
 const NO_OFFERS: Word = Word([PROHIBITED_KEY + (1 << u32::BITS); LANE_COUNT]);
-/// The rows of the next edges are prefetched up to this many words.
-const PREFETCHED_WORD_COUNT: usize = 16;
-/// In nodes: about the size of a group of the schedule.
-const ROW_PREFETCH_DISTANCE: usize = 160;
-/// In bytes.
-const PREFETCHED_CODE_LENGTH: usize = 128;
 static FULL_OPERAND_MASKS: [Word; MAX_KEY_WORD_COUNT] = [Word([u64::MAX; LANE_COUNT]); MAX_KEY_WORD_COUNT];
 static NO_OPERANDS: [u64; MAX_KEY_WORD_COUNT] = [0; MAX_KEY_WORD_COUNT];
 
@@ -32,79 +27,98 @@ pub(super) struct LastSteps {
 
 impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     /// Calls `visit` with the index of each of the outgoing edges `indexes` of `sender`, the edge, and the extension over
-    /// it of `lanes` of `source`, which must be routed.
+    /// it of `lanes` of `source`, which must be routed. It skips the edges whose gate passes no lane.
     #[inline(always)]
     pub(super) fn for_each_offer(
         self,
-        edges: (NodeIndex, Range<usize>),
+        (sender, mut indexes): (NodeIndex, Range<usize>),
         source: &[Word],
         lanes: LaneMask,
         scratch: &mut [Word],
-        visit: impl FnMut(usize, &Edge, &Offer),
+        mut visit: impl FnMut(usize, &Edge, &Offer),
     ) {
-        self.continue_offers(edges, source, lanes, (scratch, &mut LastSteps::default()), visit);
+        let mut last_steps = LastSteps::default();
+        while !indexes.is_empty() {
+            indexes.start = match self.apply_gate(indexes.start, source, lanes) {
+                0 => indexes.start + 1,
+                lanes => self.visit_run(
+                    (sender, indexes.clone()),
+                    source,
+                    lanes,
+                    (scratch, &mut last_steps),
+                    #[inline(always)]
+                    |index, edge, offer| visit(index, edge, offer),
+                ),
+            };
+        }
     }
 
-    /// Like [`Self::for_each_offer`], after other edges of the same sender.
+    /// Returns those of `lanes` of `source` that pass the gate of outgoing edge `index`.
     #[inline(always)]
-    pub(super) fn continue_offers(
+    pub(super) fn apply_gate(self, index: usize, source: &[Word], lanes: LaneMask) -> LaneMask {
+        let EdgeHint::Gate(gate) = self.graph.gates.get_hint(index) else { return lanes };
+        self.create_interpreter(source).run_filter(gate, lanes)
+    }
+
+    /// Returns those of `lanes` of the routes `source` of `node` that may pass the gate of an edge with `reach`.
+    #[inline(always)]
+    pub(super) fn apply_part_gate(
+        self,
+        (node, reach): (NodeIndex, Reach),
+        source: &[Word],
+        lanes: LaneMask,
+    ) -> LaneMask {
+        let Some(gate) = self.graph.gates.get_part_gate(node, reach) else { return lanes };
+        self.create_interpreter(source).run_filter(gate, lanes)
+    }
+
+    /// Visits the offers over a *run*: the first of the outgoing edges `indexes`, and those after it with the same steps.
+    /// Returns the index after the run.
+    #[inline(always)]
+    pub(super) fn visit_run(
         self,
         (sender, indexes): (NodeIndex, Range<usize>),
         source: &[Word],
         lanes: LaneMask,
         (scratch, last_steps): (&mut [Word], &mut LastSteps),
         mut visit: impl FnMut(usize, &Edge, &Offer),
-    ) {
+    ) -> usize {
         let adjacency = &self.graph.outgoing;
         let (edges, mut index) = (&adjacency.edges[..indexes.end], indexes.start);
-        while let Some(&Edge { extension, .. }) = edges.get(index) {
-            let mut offer = self.run_steps(extension, source, lanes, scratch, last_steps);
-            offer.leading_operands = &self.model.extensions.operand_bounds;
-            offer.last_operand = self.graph.properties[sender as usize].operand_bound;
-            let get_edge = |index| edges.get(index).filter(|edge: &&Edge| edge.extension == extension);
-            // With an insertion or near a maximum, each edge has its own first keys.
-            if self.has_insertion(extension) && offer.lanes != 0 || self.find_overflow_lanes(&offer) != 0 {
+        let extension = edges[index].extension;
+        let get_edge = |index| edges.get(index).filter(|edge: &&Edge| edge.extension == extension);
+        let (leading_operands, last_operand) =
+            (&self.model.extensions.operand_bounds[..], self.graph.properties[sender as usize].operand_bound);
+        // Most edges only add, even if some need the masks of operands.
+        if !V::ONLY_ADDS && extension == Extensions::ADDITIVE && !self.graph.gates.has_plain_bound {
+            let offer = self.create_offer(source, &FULL_OPERAND_MASKS, lanes);
+            let mut offer = Offer { leading_operands, last_operand, only_adds: true, is_isotonic: true, ..offer };
+            if self.find_overflow_lanes(&offer) == 0 {
                 while let Some(edge) = get_edge(index) {
-                    let mut offer = Offer { is_isotonic: false, ..offer };
-                    self.complete_offer(&mut offer, adjacency, index);
-
+                    self.set_operands(&mut offer, adjacency, index, edge);
                     visit(index, edge, &offer);
                     index += 1;
                 }
+                return index;
             }
+        }
+        let mut offer =
+            Offer { leading_operands, last_operand, ..self.run_steps(extension, source, lanes, scratch, last_steps) };
+        // With an insertion or near a maximum, each edge has its own first keys.
+        if self.has_insertion(extension) && offer.lanes != 0 || self.find_overflow_lanes(&offer) != 0 {
             while let Some(edge) = get_edge(index) {
-                self.set_operands(&mut offer, adjacency, index, edge);
-
+                let mut offer = Offer { is_isotonic: false, ..offer };
+                self.complete_offer(&mut offer, adjacency, index);
                 visit(index, edge, &offer);
                 index += 1;
             }
         }
-    }
-
-    /// Loads what an outgoing edge after `index` needs. The rows do not fit the cache, and evict the steps too.
-    #[inline(always)]
-    pub(super) fn prefetch_edges(self, routes: &[Word], index: usize) {
-        let (is_wide, distance) = (self.word_count() > 2, PREFETCHED_WORD_COUNT.div_ceil(self.word_count().max(2)));
-        if (is_wide || self.has_distant_neighbors)
-            && let Some(edge) = self.graph.outgoing.edges.get(index + distance)
-        {
-            if is_wide
-                && let Some(instructions) = self.model.extensions.code.instructions.get(edge.extension as usize..)
-            {
-                prefetch_slice(instructions, PREFETCHED_CODE_LENGTH);
-            }
-            prefetch_slice(self.get_row(routes, edge.node), usize::MAX);
+        while let Some(edge) = get_edge(index) {
+            self.set_operands(&mut offer, adjacency, index, edge);
+            visit(index, edge, &offer);
+            index += 1;
         }
-    }
-
-    /// Loads a row some way after that of `node`. Neighbors are mostly near each other, so a pass over the nodes in
-    /// ascending order then finds their rows in the cache.
-    #[inline(always)]
-    pub(super) fn prefetch_later_row(self, routes: &[Word], node: NodeIndex) {
-        let start = (node as usize + ROW_PREFETCH_DISTANCE) * self.word_count();
-        if let Some(row) = routes.get(start..start + self.word_count()) {
-            prefetch_slice(row, usize::MAX);
-        }
+        index
     }
 
     #[inline(always)]
@@ -184,7 +198,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
 
     #[inline(always)]
     pub(super) fn create_interpreter(self, source: &'a [Word]) -> Interpreter<'a, S> {
-        Interpreter { simd: self.simd, model: self.model, inputs: self.inputs, prefixes: &self.inputs.prefixes, source }
+        self.inputs.create_interpreter(self.simd, self.model, source)
     }
 
     #[inline(always)]
@@ -200,6 +214,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
             last_operand: 0,
             inserted_bits: 0,
             lanes,
+            only_adds: V::ONLY_ADDS,
             is_isotonic: false,
         }
     }

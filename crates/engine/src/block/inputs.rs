@@ -1,5 +1,6 @@
 //! What the classes of a block determine: their prefix lists, rules and originations.
 
+use super::interpreter::Interpreter;
 use super::{Block, NO_ROUTES};
 use crate::compile::{ActiveRules, ExtensionId, PrefixInputs};
 use crate::graph::Graph;
@@ -44,6 +45,16 @@ impl Inputs {
         extension
             .checked_sub(FIRST_FAILED_EXTENSION)
             .map_or((extension, 0), |index| self.failed_extensions[index as usize])
+    }
+
+    #[inline(always)]
+    pub(super) fn create_interpreter<'a, S>(
+        &'a self,
+        simd: S,
+        model: &'a Model,
+        source: &'a [Word],
+    ) -> Interpreter<'a, S> {
+        Interpreter { simd, model, inputs: self, prefixes: &self.prefixes, source }
     }
 
     #[inline(always)]

@@ -4,8 +4,10 @@ mod conditions;
 
 use super::Inputs;
 use crate::Model;
-use crate::compile::{Bits, EntryAction, Instruction, PrefixInputs, RuleListId, Stage, Step, Test, TestKind};
-use crate::simd::{LaneMask, Simd, Word};
+use crate::compile::{
+    Bits, EntryAction, Instruction, PrefixInputs, RuleListId, ShortBits, Stage, Step, Test, TestKind,
+};
+use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 
 /// What steps read, besides the offer that they build.
 pub(super) struct Interpreter<'a, S> {
@@ -37,27 +39,76 @@ impl<S: Simd> Interpreter<'_, S> {
         self.simd.vectorize(
             #[inline(always)]
             || {
-                let mut lanes = lanes;
-                for &instruction in instructions {
+                let (mut instructions, mut lanes, mut passed, mut finished) = (instructions, lanes, LaneMask::MAX, 0);
+                while lanes != 0
+                    && let Some(&instruction) = instructions.split_off_first()
+                {
                     match instruction {
-                        _ if lanes == 0 => break,
                         Instruction::Header { .. } => {}
                         Instruction::Run(index) => lanes = self.run_step(self.get_step(index), offer, lanes),
-                        Instruction::ProhibitPrefixes { is_listed, step, fact } => {
-                            lanes &= !self.test_prefixes((fact, is_listed), step, offer, lanes)
+                        Instruction::Call { length, start, .. } if instructions.is_empty() => {
+                            instructions = self.get_routine(start, length)
+                        }
+                        Instruction::Call { length, start, .. } => {
+                            lanes = self.run_instructions(self.get_routine(start, length), offer, lanes)
+                        }
+                        Instruction::ProhibitTest(index) => lanes &= !self.run_stored_test(index, offer, lanes),
+                        Instruction::ProhibitAbove { bits, max } => lanes &= !self.find_lanes_above(bits, max),
+                        Instruction::ProhibitFact { is_listed, fact } => {
+                            lanes &= !self.find_fact_lanes(fact, is_listed)
                         }
                         Instruction::ProhibitMember { set, stage, member } => {
                             let row = if stage == Stage::Source { self.source } else { &*offer };
                             lanes &= !self.find_member_lanes(row, self.get_set_bits(set), &[member], lanes);
                         }
+                        Instruction::Update { bits, addend } => {
+                            self.update_lanes(offer, lanes, bits.expand(), bits.shift_value(addend))
+                        }
                         Instruction::ChangeSet { set, is_member, member } => {
                             self.change_sets(offer, self.get_set_bits(set), (member, is_member), lanes)
                         }
+                        Instruction::IfTest(_) | Instruction::IfMember { .. } if passed & lanes == 0 => {}
+                        Instruction::IfTest(index) => passed = self.run_stored_test(index, offer, passed & lanes),
+                        Instruction::IfAbove { bits, max } => passed &= self.find_lanes_above(bits, max),
+                        Instruction::IfAtMost { bits, max } => passed &= !self.find_lanes_above(bits, max),
+                        Instruction::IfFact { is_listed, fact } => passed &= self.find_fact_lanes(fact, is_listed),
+                        Instruction::IfMember { set, is_member, member } => {
+                            let found =
+                                self.find_member_lanes(self.source, self.get_set_bits(set), &[member], passed & lanes);
+                            passed &= if is_member { found } else { !found };
+                        }
+                        Instruction::ProhibitPassed => lanes &= !std::mem::replace(&mut passed, LaneMask::MAX),
+                        Instruction::Branch { is_final, length } => {
+                            let (branch, taken) = (&instructions[..length as usize], passed & lanes);
+                            (instructions, passed) = (&instructions[length as usize..], LaneMask::MAX);
+                            if taken != 0 {
+                                let permitted = match *branch {
+                                    [Instruction::Update { bits, addend }] => {
+                                        self.update_lanes(offer, taken, bits.expand(), bits.shift_value(addend));
+                                        taken
+                                    }
+                                    _ => self.run_instructions(branch, offer, taken),
+                                };
+                                lanes &= !taken;
+                                *(if is_final { &mut finished } else { &mut lanes }) |= permitted;
+                            }
+                        }
                     }
                 }
-                lanes
+                lanes | finished
             },
         )
+    }
+
+    /// Returns those of `lanes` that `filter` does not prohibit.
+    #[inline(always)]
+    pub(super) fn run_filter(&self, filter: Instruction, lanes: LaneMask) -> LaneMask {
+        match filter {
+            Instruction::ProhibitAbove { bits, max } => lanes & !self.find_lanes_above(bits, max),
+            Instruction::ProhibitFact { is_listed, fact } => lanes & !self.find_fact_lanes(fact, is_listed),
+            Instruction::ProhibitTest(index) => lanes & !self.run_stored_test(index, self.source, lanes),
+            _ => self.run_instructions(&[filter], &mut [], lanes),
+        }
     }
 
     #[inline(always)]
@@ -65,21 +116,29 @@ impl<S: Simd> Interpreter<'_, S> {
         &self.model.extensions.code.steps[index as usize]
     }
 
-    /// Returns the lanes that an [`Instruction::ProhibitPrefixes`] prohibits.
     #[inline(always)]
-    fn test_prefixes(&self, (fact, is_listed): (u32, bool), step: u16, offer: &[Word], lanes: LaneMask) -> LaneMask {
-        let listed = self.prefixes.lanes[fact as usize];
-        match lanes & if is_listed { listed } else { !listed } {
-            0 => 0,
-            lanes => self.run_prohibition(step, offer, lanes),
-        }
+    fn get_routine(&self, start: u32, length: u16) -> &[Instruction] {
+        &self.model.extensions.code.instructions[start as usize..][..length.into()]
     }
 
+    #[inline(always)]
+    fn find_fact_lanes(&self, fact: u32, is_listed: bool) -> LaneMask {
+        let listed = self.prefixes.lanes[fact as usize];
+        if is_listed { listed } else { !listed }
+    }
+
+    /// Returns the lanes in which `bits` of the source route have a value over `max`.
+    #[inline(always)]
+    fn find_lanes_above(&self, bits: ShortBits, max: u32) -> LaneMask {
+        let Bits { word, mask } = bits.expand();
+        let max = Word([bits.shift_value(max); LANE_COUNT]);
+        self.simd.compare_less(&max, &self.simd.mask_and_add(&self.source[word], mask, 0))
+    }
+
+    /// Returns those of `lanes` that pass the test of the [`Step::Prohibit`] with `index`.
     #[inline(never)]
-    fn run_prohibition(&self, step: u16, offer: &[Word], lanes: LaneMask) -> LaneMask {
-        let Step::Prohibit(test) = self.get_step(step.into()) else {
-            unreachable!("the step of a prefix filter prohibits")
-        };
+    fn run_stored_test(&self, index: u32, offer: &[Word], lanes: LaneMask) -> LaneMask {
+        let Step::Prohibit(test) = self.get_step(index) else { unreachable!("a test is stored as a prohibition") };
         self.simd.vectorize(
             #[inline(always)]
             || self.run_test(test, offer, lanes),
@@ -203,11 +262,9 @@ impl<S: Simd> Interpreter<'_, S> {
         while let [instruction, rest @ ..] = *instructions {
             lanes &= match *instruction {
                 Instruction::ProhibitMember { .. } => lanes,
-                Instruction::ProhibitPrefixes { is_listed, step, fact } => {
-                    !self.test_prefixes((fact, is_listed), step, self.source, lanes)
-                }
+                filter if filter.is_filter() => self.run_filter(filter, lanes),
                 Instruction::Run(index) => match self.get_step(index) {
-                    Step::Prohibit(test) => !self.run_test(test, self.source, lanes),
+                    Step::Prohibit(_) => !self.run_stored_test(index, self.source, lanes),
                     Step::Rules { lists, otherwise }
                         if otherwise.as_ref().is_none_or(Vec::is_empty)
                             && let Some(permitted) = self.run_prohibitions(lists, lanes) =>

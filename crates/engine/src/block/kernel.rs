@@ -4,7 +4,6 @@ use super::{Inputs, NO_ROUTES};
 use crate::Model;
 use crate::compile::{KeyMasks, PROHIBITED_KEY};
 use crate::graph::Graph;
-use crate::schedule::ASCENT_PHASE;
 use crate::simd::{LaneMask, Simd, Word};
 use std::marker::PhantomData;
 
@@ -34,8 +33,6 @@ pub(super) struct Kernel<'a, S, V> {
     pub(super) graph: &'a Graph,
     pub(super) inputs: &'a Inputs,
     pub(super) slot_mask: u64,
-    /// Whether many routers are in the levels of the schedule, and so are far from their neighbors in memory.
-    pub(super) has_distant_neighbors: bool,
     first_key_masks: KeyMasks,
     last_key_masks: KeyMasks,
     variant: PhantomData<V>,
@@ -52,15 +49,12 @@ macro_rules! dispatch_kernel {
                     (1, 1, false) => dispatch_kernel!(@run <1, 1, false>, simd, $block, $model, $graph, $kernel, $body),
                     (1, 2, true) => dispatch_kernel!(@run <1, 2, true>, simd, $block, $model, $graph, $kernel, $body),
                     (1, 2, false) => dispatch_kernel!(@run <1, 2, false>, simd, $block, $model, $graph, $kernel, $body),
-                    (1, 3, true) => dispatch_kernel!(@run <1, 3, true>, simd, $block, $model, $graph, $kernel, $body),
-                    (1, 3, false) => dispatch_kernel!(@run <1, 3, false>, simd, $block, $model, $graph, $kernel, $body),
                     (2, 2, true) => dispatch_kernel!(@run <2, 2, true>, simd, $block, $model, $graph, $kernel, $body),
                     (2, 2, false) => dispatch_kernel!(@run <2, 2, false>, simd, $block, $model, $graph, $kernel, $body),
-                    (2, 3, true) => dispatch_kernel!(@run <2, 3, true>, simd, $block, $model, $graph, $kernel, $body),
-                    (2, 4, true) => dispatch_kernel!(@run <2, 4, true>, simd, $block, $model, $graph, $kernel, $body),
-                    (3, 4, true) => dispatch_kernel!(@run <3, 4, true>, simd, $block, $model, $graph, $kernel, $body),
-                    (_, _, true) => dispatch_kernel!(@run <0, 0, true>, simd, $block, $model, $graph, $kernel, $body),
-                    (_, _, false) => dispatch_kernel!(@run <0, 0, false>, simd, $block, $model, $graph, $kernel, $body),
+                    (1, _, _) => dispatch_kernel!(@run <1, 0, false>, simd, $block, $model, $graph, $kernel, $body),
+                    (2, _, _) => dispatch_kernel!(@run <2, 0, false>, simd, $block, $model, $graph, $kernel, $body),
+                    (3, _, _) => dispatch_kernel!(@run <3, 0, false>, simd, $block, $model, $graph, $kernel, $body),
+                    _ => dispatch_kernel!(@run <0, 0, false>, simd, $block, $model, $graph, $kernel, $body),
                 }
             } else {
                 dispatch_kernel!(@run <0, 0, false>, simd, $block, $model, $graph, $kernel, $body)
@@ -86,20 +80,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     pub(super) fn new(simd: S, model: &'a Model, graph: &'a Graph, inputs: &'a Inputs) -> Self {
         let (slot_mask, key_masks) = (model.layout.slot_mask, &model.layout.key_masks);
         let (first_key_masks, last_key_masks) = (key_masks[0], key_masks[key_masks.len() - 1]);
-        // The levels follow the inner groups.
-        let middle_node = graph.properties.get(graph.properties.len() * 2 / 3);
-        let has_distant_neighbors = middle_node.is_some_and(|node| node.phases.takes_turns_in(ASCENT_PHASE));
-        Self {
-            simd,
-            model,
-            graph,
-            inputs,
-            slot_mask,
-            has_distant_neighbors,
-            first_key_masks,
-            last_key_masks,
-            variant: PhantomData,
-        }
+        Self { simd, model, graph, inputs, slot_mask, first_key_masks, last_key_masks, variant: PhantomData }
     }
 
     #[inline(always)]
@@ -115,6 +96,12 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     #[inline(always)]
     pub(super) fn word_count(self) -> usize {
         if V::WORDS == 0 { self.model.layout.word_count } else { V::WORDS }
+    }
+
+    /// Whether rows have over two words, except in the most general variant.
+    #[inline(always)]
+    pub(super) fn has_wide_rows(self) -> bool {
+        V::WORDS == 0
     }
 
     #[inline(always)]

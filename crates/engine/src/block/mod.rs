@@ -14,8 +14,10 @@ mod kernel;
 mod lane_counts;
 mod offer;
 mod overlay;
+mod prefetch;
 mod protocol;
 mod repair;
+mod sampling;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -32,7 +34,7 @@ pub(crate) use worklist::NodeLanes;
 
 use crate::compile::PROHIBITED_KEY;
 use crate::graph::{Graph, NodeIndex};
-use crate::schedule::{LAST_PHASE, Phase};
+use crate::schedule::{ASCENT_PHASE, LAST_PHASE, Phase};
 use crate::simd::{InstructionSet, LANE_COUNT, LaneMask, Word};
 use crate::{ClassId, Classes, Model};
 use inputs::Inputs;
@@ -70,6 +72,8 @@ struct State {
     /// The routes that may have changed since `load_classes` or `revert_changes`.
     changes: NodeLanes,
     change_counts: LaneCounts,
+    /// Whether the block converges in phases from empty tables, so that most nodes act in the order of their indexes.
+    is_dense: bool,
     /// Set during a repair, in which only some of `routes` are valid.
     overlay: Option<Box<overlay::Overlay>>,
 }
@@ -81,6 +85,7 @@ impl State {
         self.withdrawn_lanes.fill(0);
         self.worklist.phase = LAST_PHASE;
         self.change_counts = LaneCounts::ZERO;
+        self.is_dense = false;
     }
 }
 
@@ -100,6 +105,7 @@ impl Block {
             withdrawn_lanes: vec![0; node_count],
             changes: NodeLanes::new(node_count),
             change_counts: LaneCounts::ZERO,
+            is_dense: false,
             overlay: None,
         };
         Self { instruction_set: InstructionSet::list_supported()[0], inputs, state, snapshot: Default::default() }
@@ -161,6 +167,7 @@ impl Block {
 
     /// Limits `converge` to `phase`. A block is loaded in the last one.
     pub(crate) fn enter_phase(&mut self, graph: &Graph, phase: Phase) {
+        self.state.is_dense = self.state.overlay.is_none() && phase > ASCENT_PHASE;
         let State { worklist, postponed_advertisements, postponed_reselections, .. } = &mut self.state;
         let get_phases = |node: NodeIndex| graph.properties[node as usize].phases;
         worklist.phase = phase;

@@ -18,6 +18,8 @@ pub(super) struct Offer<'a> {
     pub(super) last_operand: u64,
     /// The lanes that are not prohibited.
     pub(super) lanes: LaneMask,
+    /// Whether the operands are addends for all lanes, so that `operand_masks` need not be read.
+    pub(super) only_adds: bool,
     /// Whether the offer is certain to have improved if the sender's route has.
     pub(super) is_isotonic: bool,
 }
@@ -43,19 +45,27 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     /// the next hop's payload or path has changed.
     #[inline(always)]
     pub(super) fn accept_offer(self, row: &mut [Word], offer: &Offer) -> LaneMask {
-        let (simd, is_refused) = (self.simd, self.compare_keys(row, offer, false));
+        let is_refused = self.compare_keys(row, offer, false);
         let accepted = !self.pack_masks(&is_refused);
         // For a short route, stores that change nothing cost less than a mispredicted branch.
-        if V::WORDS != 0 || accepted != 0 {
-            for (index, word) in row[..self.word_count()].iter_mut().enumerate() {
-                let offered = self.get_offered_word(offer, index);
-                for lane in S::list_first_lanes() {
-                    let selected = simd.blend(is_refused[lane], simd.load(word, lane), self.load_offer(offered, lane));
-                    simd.store(word, lane, selected);
-                }
+        if !self.has_wide_rows() || accepted != 0 {
+            let (keys, payload) = row[..self.word_count()].split_at_mut(self.key_word_count());
+            for (index, word) in keys.iter_mut().enumerate() {
+                self.store_offer(word, &is_refused, self.get_offered_key(offer, index));
+            }
+            for (index, word) in payload.iter_mut().enumerate() {
+                self.store_offer(word, &is_refused, self.get_offered_payload(offer, index));
             }
         }
         accepted
+    }
+
+    #[inline(always)]
+    fn store_offer(self, word: &mut Word, is_refused: &Masks<S>, offered: OfferedWord) {
+        let simd = self.simd;
+        for lane in S::list_first_lanes() {
+            simd.store(word, lane, simd.blend(is_refused[lane], simd.load(word, lane), self.load_offer(offered, lane)));
+        }
     }
 
     /// Returns the lanes in which `offer` ranks before `row`, and those in which `row` holds exactly `offer`. It adds
@@ -64,12 +74,12 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     pub(super) fn check_offer(self, row: &[Word], offer: &Offer, hash: u64, hash_sums: &mut Word) -> [LaneMask; 2] {
         let (simd, better) = (self.simd, self.pack_masks(&self.compare_keys(row, offer, true)));
         let mut is_equal: Masks<S> = [simd.unpack_mask(LaneMask::MAX); LANE_COUNT];
-        for (index, word) in row[..self.word_count()].iter().enumerate() {
-            let offered = self.get_offered_word(offer, index);
-            for lane in S::list_first_lanes() {
-                let is_word_equal = simd.is_equal(simd.load(word, lane), self.load_offer(offered, lane));
-                is_equal[lane] = simd.and_masks(is_equal[lane], is_word_equal);
-            }
+        let (keys, payload) = row[..self.word_count()].split_at(self.key_word_count());
+        for (index, word) in keys.iter().enumerate() {
+            self.match_offer(word, &mut is_equal, self.get_offered_key(offer, index));
+        }
+        for (index, word) in payload.iter().enumerate() {
+            self.match_offer(word, &mut is_equal, self.get_offered_payload(offer, index));
         }
         for lane in S::list_first_lanes() {
             let hashes = simd.blend(is_equal[lane], simd.broadcast(hash), simd.broadcast(0));
@@ -78,13 +88,23 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         [better, self.pack_masks(&is_equal)]
     }
 
+    /// Clears `is_equal` in the lanes in which `word` differs from `offered`.
+    #[inline(always)]
+    fn match_offer(self, word: &Word, is_equal: &mut Masks<S>, offered: OfferedWord) {
+        let simd = self.simd;
+        for lane in S::list_first_lanes() {
+            let is_word_equal = simd.is_equal(simd.load(word, lane), self.load_offer(offered, lane));
+            is_equal[lane] = simd.and_masks(is_equal[lane], is_word_equal);
+        }
+    }
+
     /// Returns the lanes in which the operands take a field of `offer` over its maximum.
     #[inline(always)]
     pub(super) fn find_overflow_lanes(self, offer: &Offer) -> LaneMask {
         let (simd, zero) = (self.simd, self.simd.broadcast(0));
         let (mut carries, mut any_carries) = (Word([0; LANE_COUNT]), zero);
         for index in 0..self.key_word_count() {
-            let offered = self.get_offered_word(offer, index);
+            let offered = self.get_offered_key(offer, index);
             let carry_mask = simd.broadcast(self.get_key_masks(index).carries);
             for lane in S::list_first_lanes() {
                 let register = simd.and(self.load_offer(offered, lane), carry_mask);
@@ -104,7 +124,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     fn compare_keys(self, row: &[Word], offer: &Offer, is_reversed: bool) -> Masks<S> {
         let (simd, mut is_less) = (self.simd, [self.simd.unpack_mask(0); LANE_COUNT]);
         for index in (0..self.key_word_count()).rev() {
-            let offered = self.get_offered_word(offer, index);
+            let offered = self.get_offered_key(offer, index);
             for lane in S::list_first_lanes() {
                 let (current, offered) = (simd.load(&row[index], lane), self.load_offer(offered, lane));
                 let (left, right) = if is_reversed { (offered, current) } else { (current, offered) };
@@ -126,22 +146,28 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     }
 
     #[inline(always)]
-    fn get_offered_word<'a>(self, offer: &'a Offer, index: usize) -> OfferedWord<'a> {
+    fn get_offered_key<'a>(self, offer: &'a Offer, index: usize) -> OfferedWord<'a> {
         let word = if index == 0 { &offer.first_keys } else { &offer.words[index] };
         let last_index = self.last_key_index();
         let (kept_bits, operand) = match index {
-            _ if index == last_index + 1 => (!offer.inserted_bits, offer.inserted_bits),
-            _ if index > last_index => (u64::MAX, 0),
             _ if index < last_index => (u64::MAX, offer.leading_operands[index]),
             0 => (u64::MAX, offer.last_operand),
             _ => (!self.slot_mask, offer.last_operand),
         };
-        let (operand_mask, raised_bits) = match V::ONLY_ADDS || index > last_index {
+        let (operand_mask, raised_bits) = match offer.only_adds {
             true => (None, 0),
             false => (Some(&offer.operand_masks[index]), self.get_key_masks(index).raised),
         };
         let (addend, minimum) = (operand & !raised_bits, operand & raised_bits);
         OfferedWord { word, kept_bits, addend, operand_mask, raised_bits, minimum }
+    }
+
+    /// `index` counts from the first payload word.
+    #[inline(always)]
+    fn get_offered_payload<'a>(self, offer: &'a Offer, index: usize) -> OfferedWord<'a> {
+        let (word, addend) =
+            (&offer.words[self.key_word_count() + index], if index == 0 { offer.inserted_bits } else { 0 });
+        OfferedWord { word, kept_bits: !addend, addend, operand_mask: None, raised_bits: 0, minimum: 0 }
     }
 
     /// Returns one register of `offered`.

@@ -5,6 +5,7 @@ use super::worklist::Tasks;
 use super::{Block, State};
 use crate::Model;
 use crate::adjacency::Reach;
+use crate::compile::Extensions;
 use crate::graph::{Graph, NodeIndex};
 use crate::schedule::{ASCENT_PHASE, LAST_PHASE, TRANSIT_PHASE};
 use crate::simd::{LaneMask, Simd, Word};
@@ -24,6 +25,7 @@ impl Block {
             self.enter_phase(graph, phase);
             self.converge(model, graph);
         }
+        self.state.is_dense = false;
     }
 
     /// Runs the requested withdrawals now. The next `converge` replaces the routes.
@@ -38,9 +40,8 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         self.spread_withdrawals(state);
         loop {
             let (node, lanes, reach) = if let Some((node, tasks)) = state.worklist.pop_from_group() {
-                // Before the last phase, most routes change.
-                if state.worklist.phase < LAST_PHASE {
-                    self.prefetch_later_row(&state.routes, node);
+                if state.is_dense {
+                    self.prefetch_turn(state, node);
                 }
                 let lanes = self.select_routes(state, node, tasks);
                 state.changes.insert(node, lanes);
@@ -105,22 +106,34 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     /// Offers `lanes` of the routes of `sender` to each neighbor within `reach`.
     #[inline(always)]
     fn advertise(self, state: &mut State, sender: NodeIndex, lanes: LaneMask, reach: Reach) {
-        let (routes, mut worklist) = (state.routes.as_mut_slice(), state.worklist.borrow_tasks());
+        let (routes, outgoing) = (state.routes.as_mut_slice(), &self.graph.outgoing);
+        let offered = &mut state.offered_lanes[sender as usize][reach as usize];
+        // A route that has improved may now be prohibited, or worse after an edge.
+        let repeated = lanes & std::mem::replace(offered, *offered | lanes);
+        let lanes = self.apply_part_gate((sender, reach), self.get_row(routes, sender), lanes);
+        if lanes | repeated == 0 {
+            return;
+        }
         let (source, scratch) = state.scratch.split_at_mut(self.word_count());
         self.simd.copy_words(source, self.get_row(routes, sender));
-        let offered = &mut state.offered_lanes[sender as usize][reach as usize];
-        let repeated = lanes & std::mem::replace(offered, *offered | lanes);
-        let change_counts = &mut state.change_counts;
-        let (mut remaining, mut last_steps) = (self.graph.outgoing.get_part(sender, reach), Default::default());
-        while let Some((indexes, lanes)) = self.split_off_edges(&mut remaining, (source, routes), lanes) {
-            self.continue_offers(
-                (sender, indexes),
+        let (mut worklist, change_counts) = (state.worklist.borrow_tasks(), &mut state.change_counts);
+        let (mut indexes, mut last_steps) = (outgoing.get_part(sender, reach), Default::default());
+        while !indexes.is_empty() {
+            let passed = self.apply_gate(indexes.start, source, lanes);
+            let candidates = self.find_candidate_lanes(indexes.clone(), (source, routes), passed | repeated);
+            if candidates == 0 {
+                self.prefetch_edge((routes, worklist.tasks), indexes.start);
+                indexes.start += 1;
+                continue;
+            }
+            indexes.start = self.visit_run(
+                (sender, indexes.clone()),
                 source,
-                lanes,
+                passed & candidates,
                 (scratch, &mut last_steps),
                 #[inline(always)]
                 |index, edge, offer| {
-                    self.prefetch_edges(routes, index);
+                    self.prefetch_edge((routes, worklist.tasks), index);
                     let row = self.get_row_mut(routes, edge.node);
                     let accepted = if offer.lanes == 0 { 0 } else { self.accept_offer(row, offer) };
                     let worsened = match offer.is_isotonic || repeated == 0 {
@@ -134,35 +147,22 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         }
     }
 
-    /// Removes some of the outgoing edges `remaining`, and returns them with those of `lanes` in which their offers
-    /// can matter.
+    /// Returns those of `lanes` in which an offer over the run at the start of the outgoing edges `indexes` can matter.
     #[inline(always)]
-    fn split_off_edges(
+    fn find_candidate_lanes(
         self,
-        remaining: &mut Range<usize>,
+        indexes: Range<usize>,
         (source, routes): (&[Word], &[Word]),
         lanes: LaneMask,
-    ) -> Option<(Range<usize>, LaneMask)> {
-        if !self.compares_first() {
-            return Some((std::mem::take(remaining), lanes)).filter(|(indexes, _)| !indexes.is_empty());
+    ) -> LaneMask {
+        let edges = &self.graph.outgoing.edges[indexes];
+        if !self.compares_first() || edges[0].extension == Extensions::ADDITIVE || lanes == 0 {
+            return lanes;
         }
-        for edges in
-            self.graph.outgoing.edges[remaining.clone()].chunk_by(|left, right| left.extension == right.extension)
-        {
-            remaining.start += edges.len();
-            let mut candidates = 0;
-            for edge in edges {
-                candidates |= lanes & self.compare_ranks(source, self.get_row(routes, edge.node));
-                if candidates == lanes {
-                    break;
-                }
-            }
-            if candidates != 0 {
-                return Some((remaining.start - edges.len()..remaining.start, candidates));
-            }
-            self.prefetch_edges(routes, remaining.start - 1);
+        match edges.get(1) {
+            Some(next) if next.extension == edges[0].extension => lanes,
+            _ => lanes & self.compare_ranks(source, self.get_row(routes, edges[0].node)),
         }
-        None
     }
 
     /// Whether a route is extended only where it ranks before the receiver's, since its extension ranks after it. That

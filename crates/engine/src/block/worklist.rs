@@ -2,7 +2,7 @@
 
 use crate::graph::{Graph, NodeIndex};
 use crate::schedule::{LAST_PHASE, Phase};
-use crate::simd::LaneMask;
+use crate::simd::{LaneMask, prefetch_item};
 use std::ops::Range;
 
 /// What one router has to do, in this order, when its turn comes.
@@ -20,7 +20,7 @@ pub(super) struct Tasks {
 
 /// Empties one group of the schedule at a time, by sweeps in alternating directions.
 pub(super) struct Worklist {
-    tasks: Vec<Tasks>,
+    pub(super) tasks: Vec<Tasks>,
     /// One bit for each node.
     bitmap: Vec<u64>,
     /// Determines the groups that take turns. The others keep their tasks.
@@ -28,7 +28,7 @@ pub(super) struct Worklist {
     /// The nodes of the current group.
     group: Range<usize>,
     /// Whether the groups take their turns in descending order, on the way to the transit group.
-    is_ascending: bool,
+    pub(super) is_ascending: bool,
     /// The boundary between the nodes that the current sweep has passed and those that it has not.
     cursor: usize,
     is_forward: bool,
@@ -159,7 +159,7 @@ impl Worklist {
 
 /// The arrays of a [`Worklist`], whose addresses a loop can keep in registers.
 pub(super) struct BorrowedTasks<'a> {
-    tasks: &'a mut [Tasks],
+    pub(super) tasks: &'a mut [Tasks],
     bitmap: &'a mut [u64],
 }
 
@@ -200,6 +200,11 @@ impl NodeLanes {
     pub(crate) fn pop(&mut self) -> Option<(NodeIndex, LaneMask)> {
         let node = self.nodes[self.indexes.next()? & (self.nodes.len() - 1)];
         Some((node, std::mem::take(&mut self.lanes[node as usize])))
+    }
+
+    #[inline(always)]
+    pub(super) fn prefetch_node(&self, node: usize) {
+        prefetch_item(&self.lanes, node);
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = (NodeIndex, LaneMask)> {

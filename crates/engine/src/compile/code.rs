@@ -1,32 +1,48 @@
 //! The steps of all extensions, in one compact array.
 //!
-//! With AS paths, most arcs have steps of their own, which differ only in a member of a set. An instruction holds that
-//! member, and any other step is stored once. So an arc costs one or two cache lines. See `journal/wide-routes.md`.
+//! With AS paths and rules for single sessions, most arcs have steps of their own. An instruction holds its operands, and
+//! a compound step is a *routine* in the same array, stored once. The routines that only one arc has thus lie just before
+//! its extension, and one prefetch loads them all. See `journal/wide-routes.md` and `journal/stepped-edges.md`.
 
 use super::set_table::MemberIndex;
-use super::{Bits, Layout, Stage, Step, Test, TestKind};
+use super::{ShortBits, Stage, Step};
 use foldhash::HashMap;
+use itertools::Itertools;
 use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// Identifies the steps of an arc: the index of their header in [`Code`].
 pub(crate) type ExtensionId = u32;
 
-/// A `set` is an index into [`Layout::dynamic_sets`].
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// A `set` is an index into [`super::Layout::dynamic_sets`]. Tests read the source route unless they name a stage.
+///
+/// An `If` instruction narrows the *passed* lanes, which the next instruction of another kind consumes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Instruction {
-    /// Starts an extension of `length` further instructions.
+    /// Starts an extension of `length` further instructions. The routines before it that it was the first to use have
+    /// about `routine_length`.
     Header {
         has_insertion: bool,
+        routine_length: u16,
         length: u32,
     },
     /// Runs the step with this index.
     Run(u32),
-    /// Runs a [`Step::Prohibit`] in the lanes in which `fact` has the value `is_listed`. Filters that differ only in their
-    /// prefix list share that step, which so stays in the cache.
-    ProhibitPrefixes {
+    Call {
+        is_filter: bool,
+        length: u16,
+        start: u32,
+    },
+    /// Runs the [`Step::Prohibit`] with this index.
+    ProhibitTest(u32),
+    /// Prohibits where `bits` have a value over `max`.
+    ProhibitAbove {
+        bits: ShortBits,
+        max: u32,
+    },
+    /// Prohibits where `fact` has the value `is_listed`.
+    ProhibitFact {
         is_listed: bool,
-        step: u16,
         fact: u32,
     },
     ProhibitMember {
@@ -34,11 +50,55 @@ pub(crate) enum Instruction {
         stage: Stage,
         member: MemberIndex,
     },
+    /// Clears `bits`, and adds `addend` at their position.
+    Update {
+        bits: ShortBits,
+        addend: u32,
+    },
     ChangeSet {
         set: u8,
         is_member: bool,
         member: MemberIndex,
     },
+    /// Runs the test of the [`Step::Prohibit`] with this index.
+    IfTest(u32),
+    IfAbove {
+        bits: ShortBits,
+        max: u32,
+    },
+    IfAtMost {
+        bits: ShortBits,
+        max: u32,
+    },
+    IfFact {
+        is_listed: bool,
+        fact: u32,
+    },
+    IfMember {
+        set: u8,
+        is_member: bool,
+        member: MemberIndex,
+    },
+    ProhibitPassed,
+    /// Runs the next `length` instructions in the passed lanes alone. If `is_final`, those then leave the routine.
+    Branch {
+        is_final: bool,
+        length: u32,
+    },
+}
+
+impl Instruction {
+    /// Whether it only prohibits, and reads only the source route. Such an instruction can run at any time.
+    pub(crate) fn is_filter(self) -> bool {
+        match self {
+            Self::Call { is_filter, .. } => is_filter,
+            Self::ProhibitMember { stage, .. } => stage == Stage::Source,
+            Self::ProhibitTest(_) | Self::ProhibitAbove { .. } | Self::ProhibitFact { .. } | Self::ProhibitPassed => {
+                true
+            }
+            _ => false,
+        }
+    }
 }
 
 /// It only grows, so a copy keeps every id valid.
@@ -47,46 +107,37 @@ pub(crate) struct Code {
     pub(crate) instructions: Vec<Instruction>,
     pub(crate) steps: Vec<Arc<Step>>,
     step_indexes: HashMap<Fingerprint, u32>,
+    /// The instruction for each compound step.
+    pub(super) calls: HashMap<Fingerprint, Instruction>,
     extension_ids: HashMap<Fingerprint, ExtensionId>,
+    /// The index after the last extension.
+    extension_end: usize,
 }
 
 impl Code {
-    pub(super) fn intern_step(&mut self, layout: &Layout, step: Step) -> Instruction {
-        let find_set = |bits: Bits| {
-            layout.dynamic_sets.iter().position(|&other| other == bits).expect("every interned set is listed") as u8
-        };
-        if let Some((rest, fact, is_listed)) = split_prefix_filter(&step)
-            && let Instruction::Run(index) = self.store_step(rest)
-            && let Ok(step) = index.try_into()
-        {
-            return Instruction::ProhibitPrefixes { is_listed, step, fact };
-        }
-        match step {
-            Step::Prohibit(Test { kind: TestKind::HasMember { stage, bits, ref members }, is_negated: false })
-                if let [member] = members[..] =>
-            {
-                Instruction::ProhibitMember { set: find_set(bits), stage, member }
-            }
-            Step::ChangeSet { bits, member, is_member } => {
-                Instruction::ChangeSet { set: find_set(bits), is_member, member }
-            }
-            _ => self.store_step(step),
-        }
-    }
-
-    fn store_step(&mut self, step: Step) -> Instruction {
-        Instruction::Run(*self.step_indexes.entry(compute_fingerprint(&step)).or_insert_with(|| {
-            self.steps.push(Arc::new(step));
+    pub(super) fn store_step(&mut self, step: &Step) -> u32 {
+        *self.step_indexes.entry(compute_fingerprint(step)).or_insert_with(|| {
+            self.steps.push(Arc::new(step.clone()));
             self.steps.len() as u32 - 1
-        }))
+        })
     }
 
+    /// Moves the filters to the front, so that a prohibited route is not copied, and arcs share what follows.
     pub(super) fn intern_extension(&mut self, instructions: &[Instruction], has_insertion: bool) -> ExtensionId {
         *self.extension_ids.entry(compute_fingerprint(&(instructions, has_insertion))).or_insert_with(|| {
-            let id = self.instructions.len() as ExtensionId;
-            self.instructions.push(Instruction::Header { has_insertion, length: instructions.len() as u32 });
-            self.instructions.extend(instructions);
-            id
+            let id = self.instructions.len();
+            let has_effect = |instruction: &&Instruction| {
+                !matches!(instruction, Instruction::Update { bits, addend: 0 } if bits.expand().mask == 0)
+            };
+            let (filters, others) = instructions.iter().filter(has_effect).tee();
+            self.instructions.push(Instruction::ProhibitPassed);
+            self.instructions.extend(filters.filter(|instruction| instruction.is_filter()));
+            self.instructions.extend(others.filter(|instruction| !instruction.is_filter()));
+            let routine_length = (id - self.extension_end).try_into().unwrap_or(0);
+            self.extension_end = self.instructions.len();
+            let length = (self.extension_end - id - 1) as u32;
+            self.instructions[id] = Instruction::Header { has_insertion, routine_length, length };
+            id as ExtensionId
         })
     }
 
@@ -94,22 +145,19 @@ impl Code {
     #[inline(always)]
     pub(crate) fn get_extension(&self, extension: ExtensionId) -> (&[Instruction], bool) {
         match self.instructions[extension as usize..] {
-            [Instruction::Header { has_insertion, length }, ref rest @ ..] => (&rest[..length as usize], has_insertion),
+            [Instruction::Header { has_insertion, length, .. }, ref rest @ ..] => {
+                (&rest[..length as usize], has_insertion)
+            }
             _ => unreachable!("an extension starts with its header"),
         }
     }
-}
 
-/// If `step` prohibits only where a fact has one value, returns the step without that condition, the fact and the value.
-fn split_prefix_filter(step: &Step) -> Option<(Step, u32, bool)> {
-    let get_fact = |test: &Test| if let TestKind::PrefixIn(fact) = test.kind { Some(fact as u32) } else { None };
-    match step {
-        Step::Prohibit(Test { kind: TestKind::Any(tests), is_negated: true }) => {
-            let (index, fact) = tests.iter().enumerate().find_map(|(index, test)| Some((index, get_fact(test)?)))?;
-            let others = tests[..index].iter().chain(&tests[index + 1..]).cloned();
-            Some((Step::Prohibit(Test::any(others).negate()), fact, tests[index].is_negated))
-        }
-        Step::Prohibit(test) => Some((Step::PROHIBIT, get_fact(test)?, !test.is_negated)),
-        _ => None,
+    /// Returns the indexes of the instructions that few other extensions than `extension` run.
+    pub(crate) fn get_private_range(&self, extension: ExtensionId) -> Range<usize> {
+        let id = extension as usize;
+        let Instruction::Header { routine_length, length, .. } = self.instructions[id] else {
+            unreachable!("an extension starts with its header")
+        };
+        id - usize::from(routine_length)..id + 1 + length as usize
     }
 }

@@ -1,9 +1,10 @@
 //! The extension of each arc: a shared list of steps, then an [`Insertion`] and one *operand* for each key word (see
 //! `KeyMasks`).
 
+use super::assemble::Assembler;
 use super::functions::Functions;
 use super::lower::{Lowering, RuleIds, Target};
-use super::{Code, ExtensionId, Instruction, Layout, PrefixTests, RuleLists, Step};
+use super::{Code, ExtensionId, Instruction, Layout, PrefixTests, RuleLists};
 use crate::model::Change;
 use crate::translation::Translation;
 use itertools::Itertools;
@@ -106,7 +107,9 @@ impl Fragments<'_> {
         if masks_operand && !self.choices.may_mask[part] {
             return self.lower_fragment(part, id, false);
         }
-        let instructions = steps.into_iter().map(|step| self.code.intern_step(self.layout, step)).collect();
+        let mut assembler =
+            Assembler { layout: self.layout, rule_lists: &self.lowering.rule_lists, code: &mut self.code };
+        let instructions = steps.iter().map(|step| assembler.assemble_step(step)).collect();
         Fragment { instructions, operand, insertion: None, masks_operand }
     }
 
@@ -159,7 +162,7 @@ impl Extensions {
             (functions.parts[0].ids.len(), layout.key_word_count, functions.parts.len());
         let rules = base.map(|(old, _)| (old.prefix_tests.clone(), old.rule_lists.clone(), old.rule_ids.clone()));
         let mut code = base.map(|(old, _)| old.code.clone()).unwrap_or_default();
-        let prohibition = code.intern_step(layout, Step::PROHIBIT);
+        let prohibition = Instruction::ProhibitPassed;
         assert_eq!(code.intern_extension(&[], false), Self::ADDITIVE);
         assert_eq!(code.intern_extension(&[prohibition], false), Self::CLOSED);
         let mut fragments = Fragments {

@@ -24,8 +24,8 @@ pub(crate) const PROHIBITED_KEY: u64 = 1 << KEY_BITS;
 /// A set is interned if it has more members than these: one that no link changes, that few do, and that most do. A change
 /// of an interned set takes a hash lookup for each lane.
 const MAX_BITSET_SIZES: [usize; 3] = [8, 64, 256];
-/// A [`SetTable`] has a map and a filter for each member, even in a small shard.
-const SET_TABLE_BYTES_PER_MEMBER: usize = 48;
+/// A [`SetTable`] has an entry for each member, even in a small shard.
+const SET_TABLE_BYTES_PER_MEMBER: usize = 8;
 /// A set takes about 32 bytes, and several routes share it.
 const SET_TABLE_BYTES_PER_ROUTE: usize = 8;
 

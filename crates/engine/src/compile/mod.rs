@@ -1,5 +1,6 @@
 //! Compilation of a policy for one network: the core IR of each arc, the packed layout, and the steps.
 
+mod assemble;
 mod code;
 mod extensions;
 mod field;
@@ -21,5 +22,5 @@ pub(crate) use functions::Functions;
 pub(crate) use layout::{KeyMasks, Layout, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
 pub(crate) use prefix_tests::{PrefixInputs, PrefixTests};
 pub(crate) use rule_lists::{ActiveRules, EntryAction, RuleListId, RuleLists};
-pub(crate) use set_table::SetTable;
-pub(crate) use steps::{Bits, Stage, Step, Test, TestKind};
+pub(crate) use set_table::{MemberFilter, SetTable};
+pub(crate) use steps::{Bits, ShortBits, Stage, Step, Test, TestKind};

@@ -108,6 +108,18 @@ impl RuleLists {
         self.tests[test as usize].list_required().into_iter().find(is_membership).cloned().map(Test::from)
     }
 
+    pub(super) fn count_entries(&self, list: RuleListId) -> usize {
+        self.lists[list as usize].entries.len()
+    }
+
+    /// Returns the test and the action of each rule.
+    pub(super) fn list_rules(&self, list: RuleListId) -> impl Iterator<Item = (&Test, &[Step])> {
+        (0..self.count_entries(list) as u32).filter_map(move |index| match self.get_entry(list, index) {
+            (test, EntryAction::Run(steps)) => Some((test, steps)),
+            (_, EntryAction::SkipTo(_)) => None,
+        })
+    }
+
     /// Activates the rules for a block whose prefixes are in `prefix_lists`, which must be distinct, and in no other list.
     pub(crate) fn activate_rules(&self, active: &mut ActiveRules, prefix_lists: &[PrefixListId]) {
         active.lists.drain(..).for_each(|list| active.indexes[list as usize].clear());

@@ -23,6 +23,14 @@ pub(crate) struct Bits {
     pub(crate) mask: u64,
 }
 
+/// Fewer than 64 contiguous [`Bits`], in a form that fits an instruction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct ShortBits {
+    word: u8,
+    shift: u8,
+    bit_count: u8,
+}
+
 /// A predicate on each lane.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Test {
@@ -124,6 +132,41 @@ impl Bits {
     }
 }
 
+impl ShortBits {
+    pub(super) fn new(bits: Bits) -> Option<Self> {
+        let (shift, bit_count) = (bits.shift() as u8, bits.mask.count_ones() as u8);
+        let short = Self { word: bits.word.try_into().ok()?, shift, bit_count };
+        (bit_count < 64 && short.expand() == bits).then_some(short)
+    }
+
+    /// Returns no bits, at the lowest set bit of `value` in `word`.
+    pub(super) fn from_lowest_bit(word: usize, value: u64) -> Option<Self> {
+        Some(Self { word: word.try_into().ok()?, shift: (value.trailing_zeros() % 64) as u8, bit_count: 0 })
+    }
+
+    #[inline(always)]
+    pub(crate) fn expand(self) -> Bits {
+        Bits { word: self.word.into(), mask: !(u64::MAX << self.bit_count) << self.shift }
+    }
+
+    #[inline(always)]
+    pub(crate) fn shift_value(self, value: u32) -> u64 {
+        u64::from(value) << self.shift
+    }
+
+    /// Inverts [`Self::shift_value`].
+    pub(super) fn unshift_value(self, value: u64) -> Option<u32> {
+        Some((value >> self.shift) as u32).filter(|&short| self.shift_value(short) == value)
+    }
+
+    /// Returns `bits`, and the largest value in them that is at most `max`, which is shifted like them.
+    pub(crate) fn shorten_bound(bits: Bits, max: u64) -> Option<(Self, u32)> {
+        // The comparison of lanes is signed.
+        let short = Self::new(bits).filter(|_| bits.mask.leading_zeros() > 0)?;
+        Some((short, (max >> short.shift).try_into().ok()?))
+    }
+}
+
 impl From<TestKind> for Test {
     fn from(kind: TestKind) -> Self {
         Self { kind, is_negated: false }
@@ -163,6 +206,16 @@ impl Test {
 
     pub(crate) fn all(operands: impl IntoIterator<Item = Self>) -> Self {
         Self::any(operands.into_iter().map(Self::negate)).negate()
+    }
+
+    pub(super) fn reads_offer(&self) -> bool {
+        match self.kind {
+            TestKind::Always | TestKind::PrefixIn(_) | TestKind::Lookup(_) => false,
+            TestKind::InRange { stage, .. } | TestKind::HasBit { stage, .. } | TestKind::HasMember { stage, .. } => {
+                stage == Stage::Offer
+            }
+            TestKind::Any(ref tests) => tests.iter().any(Self::reads_offer),
+        }
     }
 
     /// Returns the tests that must pass for this one to pass.

@@ -34,13 +34,23 @@ pub fn iterate_lanes(mut mask: LaneMask) -> impl Iterator<Item = usize> {
 #[inline(always)]
 pub(crate) fn prefetch_slice<T>(values: &[T], max_length: usize) {
     for offset in (0..size_of_val(values).min(max_length)).step_by(align_of::<Word>()) {
-        let _address = values.as_ptr().cast::<i8>().wrapping_add(offset);
-        // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
-        #[cfg(target_arch = "x86_64")]
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(_address, std::arch::x86_64::_MM_HINT_T0)
-        };
+        prefetch_address(values.as_ptr().cast::<i8>().wrapping_add(offset));
     }
+}
+
+/// Asks the processor to load the start of item `index` of `values` into its cache, if there is one.
+#[inline(always)]
+pub(crate) fn prefetch_item<T>(values: &[T], index: usize) {
+    prefetch_address(values.as_ptr().wrapping_add(index).cast());
+}
+
+#[inline(always)]
+fn prefetch_address(_address: *const i8) {
+    // SAFETY: every x86-64 processor has SSE, and a prefetch cannot fault.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_address, std::arch::x86_64::_MM_HINT_T0)
+    };
 }
 
 /// Evaluates `$body` for the first lane of each register, and collects the registers or masks that it yields.
@@ -159,6 +169,14 @@ pub(crate) trait Simd: Copy {
             *value = high.0[lane] << left_shift | low.0[lane] >> right_shift;
         }
         word
+    }
+
+    /// Sets `lanes` of `target` to the items of `values` with the indexes `word >> shift`.
+    #[inline(always)]
+    fn gather_lanes(self, target: &mut Word, lanes: LaneMask, values: &[u64], (word, shift): (&Word, u32)) {
+        for lane in iterate_lanes(lanes) {
+            target.0[lane] = values[(word.0[lane] >> shift) as usize];
+        }
     }
 
     /// Unlike `copy_from_slice`, it makes no call, which would spill every register.

@@ -8,6 +8,7 @@ mod history;
 mod regressions;
 mod route_changes;
 mod rule_changes;
+mod sessions;
 mod shard_driver;
 mod shards;
 mod simulation;

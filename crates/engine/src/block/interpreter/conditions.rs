@@ -1,7 +1,7 @@
 //! Evaluates the tests of steps in each lane.
 
 use super::Interpreter;
-use crate::compile::{Bits, Stage, Test, TestKind};
+use crate::compile::{Bits, MemberFilter, Stage, Test, TestKind};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 
 impl<S: Simd> Interpreter<'_, S> {
@@ -68,11 +68,11 @@ impl<S: Simd> Interpreter<'_, S> {
     #[inline(always)]
     pub(super) fn find_member_lanes(&self, row: &[Word], bits: Bits, members: &[u32], lanes: LaneMask) -> LaneMask {
         let filter = self.inputs.borrow_sets().compute_test_filter(members);
-        if filter == 0 { 0 } else { self.search_sets(row, bits, (members, filter), lanes) }
+        if filter.bits == 0 { 0 } else { self.search_sets(row, bits, (members, filter), lanes) }
     }
 
     #[inline(never)]
-    fn search_sets(&self, row: &[Word], bits: Bits, members: (&[u32], u64), lanes: LaneMask) -> LaneMask {
+    fn search_sets(&self, row: &[Word], bits: Bits, members: (&[u32], MemberFilter), lanes: LaneMask) -> LaneMask {
         self.simd.vectorize(
             #[inline(always)]
             || self.inputs.borrow_sets().find_member_lanes(self.simd, (&row[bits.word], bits), members, lanes),

@@ -1,0 +1,148 @@
+//! What lets the kernel skip an outgoing edge, or load its data early. It affects only the speed.
+//!
+//! Under a valley-free policy, over a third of all arcs refuse nearly every route, and a stub advertises only its own. The
+//! *gate* of such an arc is the one of its filters that has refused the routes to the sample destinations. It is stored
+//! with the edge, so that a refusal reads neither the steps nor the receiver's row. See `journal/stepped-edges.md`.
+
+use crate::Model;
+use crate::adjacency::{Adjacency, Reach, write_items};
+use crate::compile::{Code, ExtensionId, Extensions, Instruction, ShortBits, Step};
+use crate::graph::NodeIndex;
+use crate::simd::{prefetch_item, prefetch_slice};
+use metaroute_network::ArcId;
+use std::{collections::VecDeque, sync::Arc};
+
+/// An index into the instructions of an arc. Any value is valid, so it can outlast an edit of the arc's rules.
+pub(crate) type GateIndex = u8;
+pub(crate) const NO_GATE: GateIndex = GateIndex::MAX;
+
+/// An edge prefetches for the one that comes this many prefetched edges later.
+const PREFETCH_DISTANCE: usize = 6;
+/// The row of a receiver within this many nodes of the sender is in the cache during a pass over the nodes.
+pub(crate) const NEAR_NODE_COUNT: NodeIndex = 160;
+/// In instructions.
+const MAX_PREFETCHED_CODE_LENGTH: usize = 128;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum EdgeHint {
+    None,
+    /// A filter that every route must pass.
+    Gate(Instruction),
+    /// The receiver and the instructions of a later edge.
+    Prefetch {
+        node: NodeIndex,
+        code_start: u32,
+        code_length: u8,
+    },
+}
+
+/// A clone shares each array until it changes.
+#[derive(Clone)]
+pub(crate) struct Gates {
+    /// By arc. It may be empty.
+    pub(crate) indexes: Arc<[GateIndex]>,
+    /// By outgoing edge.
+    hints: Arc<[EdgeHint]>,
+    /// By node and [`Reach`]: a filter that passes every route that the gate of any edge passes.
+    part_gates: Arc<[Option<Instruction>]>,
+    /// Whether an edge without steps has an operand that is a lower bound.
+    pub(crate) has_plain_bound: bool,
+}
+
+impl Gates {
+    pub(crate) fn new(model: &Model, (outgoing, node_count): (&Adjacency, usize), indexes: Arc<[GateIndex]>) -> Self {
+        let (code, mut hints) = (&model.extensions.code, vec![EdgeHint::None; outgoing.edges.len()]);
+        let (mut part_gates, mut queues) = (Vec::with_capacity(2 * node_count), [VecDeque::new(), VecDeque::new()]);
+        for (node, reach) in (0..node_count as NodeIndex).flat_map(|node| Reach::ALL.map(|reach| (node, reach))) {
+            let (queue, mut part_gate) = (&mut queues[reach as usize], None);
+            for index in outgoing.get_part(node, reach) {
+                let edge = outgoing.edges[index];
+                let gate = find_arc_gate(model, &indexes, outgoing.arcs[index]);
+                part_gate = Some(part_gate.map_or(gate, |other| merge_gates(gate, other)));
+                if let Some(gate) = gate {
+                    hints[index] = EdgeHint::Gate(gate);
+                } else if edge.extension != Extensions::ADDITIVE || edge.node.abs_diff(node) > NEAR_NODE_COUNT {
+                    queue.push_back(index);
+                    if queue.len() > PREFETCH_DISTANCE
+                        && let Some(earlier) = queue.pop_front()
+                    {
+                        let range = code.get_private_range(edge.extension);
+                        let length = range.len().min(MAX_PREFETCHED_CODE_LENGTH);
+                        let (code_start, code_length) = ((range.end - length) as u32, length as u8);
+                        hints[earlier] = EdgeHint::Prefetch { node: edge.node, code_start, code_length };
+                    }
+                }
+            }
+            part_gates.push(part_gate.flatten());
+        }
+        let has_plain_bound = outgoing.arcs.iter().any(|&arc| is_plain_bound(model, arc));
+        Self { indexes, hints: hints.into(), part_gates: part_gates.into(), has_plain_bound }
+    }
+
+    /// Updates edge `index` of `node`, whose arc has another extension or other operands in `model`.
+    pub(crate) fn reload_edge(&mut self, model: &Model, outgoing: &Adjacency, node: NodeIndex, index: usize) {
+        let arc = outgoing.arcs[index];
+        self.has_plain_bound |= is_plain_bound(model, arc);
+        if let EdgeHint::Gate(_) = self.hints[index] {
+            let gate = find_arc_gate(model, &self.indexes, arc);
+            let part = 2 * node as usize + usize::from(outgoing.get_part(node, Reach::Deferred).contains(&index));
+            let part_gate = merge_gates(gate, self.part_gates[part]);
+            write_items(&mut self.hints, index, &[gate.map_or(EdgeHint::None, EdgeHint::Gate)]);
+            write_items(&mut self.part_gates, part, &[part_gate]);
+        }
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_hint(&self, index: usize) -> EdgeHint {
+        self.hints[index]
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_part_gate(&self, node: NodeIndex, reach: Reach) -> Option<Instruction> {
+        self.part_gates[2 * node as usize + reach as usize]
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_node(&self, outgoing: &Adjacency, node: NodeIndex) {
+        prefetch_item(&self.part_gates, 2 * node as usize);
+        prefetch_slice(&self.hints[outgoing.get_range(node)], usize::MAX);
+    }
+}
+
+fn find_arc_gate(model: &Model, indexes: &[GateIndex], arc: ArcId) -> Option<Instruction> {
+    let index = *indexes.get(arc as usize).filter(|&&index| index != NO_GATE)?;
+    find_gate(&model.extensions.code, model.get_extension(arc), index)
+}
+
+/// Returns a filter that refuses only routes that instruction `index` of `extension` prohibits, if there is one.
+pub(crate) fn find_gate(code: &Code, extension: ExtensionId, index: GateIndex) -> Option<Instruction> {
+    let (earlier, rest) = code.get_extension(extension).0.split_at_checked(index.into())?;
+    match *rest.first()? {
+        filter if filter.is_filter() => Some(filter),
+        Instruction::Run(step)
+            if earlier.iter().all(|instruction| instruction.is_filter())
+                && let Step::Map { bits, pairs } = &*code.steps[step as usize] =>
+        {
+            let (bits, max) = ShortBits::shorten_bound(*bits, pairs.iter().map(|&(from, _)| from).max()?)?;
+            Some(Instruction::ProhibitAbove { bits, max })
+        }
+        _ => None,
+    }
+}
+
+/// Returns a filter that passes every route that `left` or `right` passes.
+fn merge_gates(left: Option<Instruction>, right: Option<Instruction>) -> Option<Instruction> {
+    match (left?, right?) {
+        (Instruction::ProhibitAbove { bits, max }, Instruction::ProhibitAbove { bits: other_bits, max: other_max })
+            if bits == other_bits =>
+        {
+            Some(Instruction::ProhibitAbove { bits, max: max.max(other_max) })
+        }
+        (left, right) => (left == right).then_some(left),
+    }
+}
+
+fn is_plain_bound(model: &Model, arc: ArcId) -> bool {
+    let mut operands = model.get_operands(arc).iter().zip(&model.layout.key_masks);
+    model.get_extension(arc) == Extensions::ADDITIVE && operands.any(|(operand, masks)| operand & masks.raised != 0)
+}
