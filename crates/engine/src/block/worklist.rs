@@ -1,7 +1,7 @@
 //! The routers that have something to do, in the order of the schedule.
 
 use crate::graph::{Graph, NodeIndex};
-use crate::schedule::{LAST_PHASE, Phase};
+use crate::schedule::{LAST_PHASE, Phase, TRANSIT_PHASE};
 use crate::simd::{LaneMask, prefetch_item};
 use std::ops::Range;
 
@@ -69,8 +69,8 @@ impl Worklist {
     /// Makes the next `pop` start with the transit group. If `is_ascending`, each other group has one turn before it.
     pub(super) fn rewind(&mut self, graph: &Graph, is_ascending: bool) {
         let transit = graph.groups[graph.groups.len() - 1].clone();
-        let is_skipped = is_ascending || transit.is_empty() || !self.is_active(graph, transit.start);
         self.is_ascending = is_ascending;
+        let is_skipped = is_ascending || transit.is_empty() || !self.is_active(graph, transit.start);
         self.start_backward_sweep(if is_skipped { transit.start..transit.start } else { transit });
     }
 
@@ -80,7 +80,7 @@ impl Worklist {
     }
 
     fn is_active(&self, graph: &Graph, node: usize) -> bool {
-        graph.properties[node].phases.takes_turns_in(self.phase)
+        graph.properties[node].phases.takes_turns_in(self.phase, self.is_ascending)
     }
 
     #[inline(always)]
@@ -102,7 +102,8 @@ impl Worklist {
                 false => self.find_last(group.start, self.cursor),
             };
             let Some(node) = node else {
-                self.find_first(group.start, group.end)?;
+                self.find_first(group.start, group.end)
+                    .filter(|_| !self.is_ascending || self.phase != TRANSIT_PHASE)?;
                 self.is_forward = !self.is_forward;
                 self.cursor = if self.is_forward { group.start } else { group.end };
                 continue;
