@@ -33,6 +33,7 @@ pub(super) struct Kernel<'a, S, V> {
     pub(super) graph: &'a Graph,
     pub(super) inputs: &'a Inputs,
     pub(super) slot_mask: u64,
+    pub(super) has_distant_edges: bool,
     first_key_masks: KeyMasks,
     last_key_masks: KeyMasks,
     variant: PhantomData<V>,
@@ -80,7 +81,17 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     pub(super) fn new(simd: S, model: &'a Model, graph: &'a Graph, inputs: &'a Inputs) -> Self {
         let (slot_mask, key_masks) = (model.layout.slot_mask, &model.layout.key_masks);
         let (first_key_masks, last_key_masks) = (key_masks[0], key_masks[key_masks.len() - 1]);
-        Self { simd, model, graph, inputs, slot_mask, first_key_masks, last_key_masks, variant: PhantomData }
+        Self {
+            simd,
+            model,
+            graph,
+            inputs,
+            slot_mask,
+            has_distant_edges: graph.gates.has_distant_edges,
+            first_key_masks,
+            last_key_masks,
+            variant: PhantomData,
+        }
     }
 
     #[inline(always)]

@@ -12,7 +12,9 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     /// Loads what an outgoing edge some way after `index` needs: its steps, and its receiver's row and item of `node_items`.
     #[inline(always)]
     pub(super) fn prefetch_edge<T>(self, (routes, node_items): (&[Word], &[T]), index: usize) {
-        if let EdgeHint::Prefetch { node, code_start, code_length } = self.graph.gates.get_hint(index) {
+        if (self.has_wide_rows() || self.has_distant_edges)
+            && let EdgeHint::Prefetch { node, code_start, code_length } = self.graph.gates.get_hint(index)
+        {
             if self.has_wide_rows() {
                 let instructions = self.model.extensions.code.instructions.get(code_start as usize..);
                 prefetch_slice(

@@ -125,6 +125,8 @@ impl Worklist {
                 None => self.rewind(graph, false),
             }
             return Some(());
+        } else if self.phase == TRANSIT_PHASE {
+            return None;
         }
         let find_active = |start| {
             let find_next = |&node: &usize| self.find_first(get_group(node).end, self.tasks.len());
