@@ -8,7 +8,7 @@ use tracing_subscriber::{filter::Targets, prelude::*};
 /// Sends `tracing` events up to `level` to standard error: JSON lines, or text on a terminal.
 pub fn initialize_logging(level: LevelFilter) {
     // The Raft library's events repeat many times a second while a controller is down.
-    let raft_level = if level <= LevelFilter::INFO { LevelFilter::OFF } else { level };
+    let raft_level = if level < LevelFilter::TRACE { LevelFilter::OFF } else { level };
     let filter = Targets::new().with_default(level).with_target("openraft", raft_level);
     // A full disk must not turn a log line into a panic.
     let layer = tracing_subscriber::fmt::layer().log_internal_errors(false).with_writer(io::stderr);
