@@ -41,6 +41,7 @@ type Status = {
   mismatch: string | null;
   converged: boolean;
   is_quiescent: boolean;
+  assertions_hash: string;
   state_id: string | null;
   outage: Outage;
   routed_count: number | null;
@@ -186,6 +187,7 @@ type Verdict = {
   diff: Diff | null;
   comparisons: StateComparison[];
   findings: Finding[];
+  assertions_hash?: string;
   undecided_assertions: { text: string; reason: string }[];
   assertions: AssertionResult[];
   warnings: string[];
@@ -236,7 +238,7 @@ type RegionHealth = Region & { internal: LinkCounts; external: LinkCounts; tone:
 /** The links that carry traffic in the current state, busiest first. If they are unknown, `notice` says why. */
 type Loads = { links: LinkLoad[]; overloads: LinkLoad[]; notice: string };
 /** The last edit of a rule. That of a draft counts as the version after its base. */
-type RuleEdit = { label: string; version: number };
+type RuleEdit = { label: string; version: number; previousVersion: number };
 type RuleEditFinder = (rule: SourceLine) => RuleEdit | undefined;
 
 /** The state of a verify or rollout request; empty if there is none. `rollout` has the fields that repeat a rollout. */
@@ -248,9 +250,8 @@ type Submission = {
   /** The cluster has stored a refusal under the request ID, so the next rollout needs another ID. */
   isRefusalStored?: boolean;
   rollout?: RequestFields;
-  /** The overrides of the request, and the text of the stored assertions before it. */
+  /** The overrides of the request. */
   overrides?: Overrides;
-  assertions?: string;
 };
 type RequestFields = { expect_version?: number; request_id?: string; [name: string]: unknown };
 /** `sources` is an edit of `base`. */

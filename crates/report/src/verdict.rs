@@ -72,6 +72,9 @@ pub struct Verdict {
     pub overrides: Overrides,
     /// The injected events in force.
     pub events: Vec<String>,
+    /// Identifies the assertions that were stored at the time. Empty on files, and in verdicts of 0.6.0 and earlier.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub assertions_hash: String,
     /// The stages of a dry run, if its request had `timings`. They are not stored.
     #[serde(skip_serializing_if = "Timings::is_empty")]
     pub timings: Timings,

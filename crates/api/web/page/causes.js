@@ -44,11 +44,16 @@ const findEqualLines = (range, sources, target) => {
 export const findRuleEdit = ({ file, line, end_line }, { base, sources }, records) => {
   const position = { file: file === sources.root ? null : file, start: line, end: end_line };
   let range = sources === base.source ? position : findEqualLines(position, sources, base.source);
-  if (!range) return { label: "new in the draft", version: base.version + 1 };
+  if (!range) return { label: "new in the draft", version: base.version + 1, previousVersion: base.version };
   for (const record of records.filter(({ version, verdict }) => version <= base.version && verdict.base_version > 0)) {
     const { version, author } = record;
     const previous = mapToBaseVersion(range, record);
-    if (previous === "edited") return { label: `new in version ${version}, by ${author}`, version };
+    if (previous === "edited")
+      return {
+        label: `new in version ${version}, by ${author}`,
+        version,
+        previousVersion: record.verdict.base_version,
+      };
     if (!previous) return;
     range = previous;
   }

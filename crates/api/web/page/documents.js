@@ -42,7 +42,9 @@ const mapOffset = (offset, oldText, newText) => {
 export class Documents {
   /** The name of the file that is shown. */
   name = "";
-  /** The last state of each file. The view has that of the shown one. @type {Map<string, EditorState>} */
+  /** @type {Sources["files"]} */
+  #files = {};
+  /** The last state of each file that has been shown. The view has that of the shown one. @type {Map<string, EditorState>} */
   #states = new Map();
   #readOnly = new Compartment();
 
@@ -60,6 +62,9 @@ export class Documents {
       history(),
       keymap.of([...bindings, ...defaultKeymap, ...historyKeymap]),
       this.#readOnly.of([]),
+      // Chromium delivers mutation records only after some script has run. If that were CodeMirror's scroll handler, it
+      // would read the typed text with the old selection, and leave the caret before it.
+      EditorView.domEventObservers({ input: () => {} }),
       EditorView.contentAttributes.of({ "aria-label": "Policy source" }),
       EditorView.updateListener.of((update) => update.docChanged && onEdit(this.name, update.state.sliceDoc())),
     ];
@@ -70,7 +75,10 @@ export class Documents {
 
   /** @param {string} name */
   getState(name) {
-    return (name !== this.name && this.#states.get(name)) || this.view.state;
+    if (name === this.name) return this.view.state;
+    const state = this.#states.get(name) ?? EditorState.create({ doc: this.#files[name], extensions: this.extensions });
+    this.#states.set(name, state);
+    return state;
   }
 
   /**
@@ -80,16 +88,17 @@ export class Documents {
   loadSources({ root, files }) {
     /** @type {(name: string, doc: string) => EditorState} */
     const createState = (name, doc) => {
-      const old = this.#states.has(name) ? this.getState(name) : undefined;
-      if (old?.sliceDoc() === doc) return old;
+      const old = this.getState(name);
+      if (old.sliceDoc() === doc) return old;
       const state = EditorState.create({ doc, extensions: this.extensions });
-      if (!old) return state;
       const { main } = old.selection;
       const [anchor, head] = [main.anchor, main.head].map((offset) => mapOffset(offset, old.doc, state.doc));
       return state.update({ selection: { anchor, head } }).state;
     };
     const scroll = this.view.scrollSnapshot();
-    this.#states = new Map(Object.entries(files).map(([name, text]) => [name, createState(name, text)]));
+    const names = [...this.#states.keys()].filter((name) => name in files);
+    this.#states = new Map(names.map((name) => [name, createState(name, files[name])]));
+    this.#files = files;
     if (!this.#states.has(this.name)) return this.#showState(root);
     this.#showState(this.name);
     this.view.dispatch({ effects: scroll });
@@ -117,9 +126,9 @@ export class Documents {
 
   /** @param {string} name */
   #showState(name) {
-    const [{ readOnly }, state] = [this.view.state, this.#states.get(name)];
+    const [{ readOnly }, state] = [this.view.state, this.#states.get(name) ?? this.getState(name)];
     this.name = name;
-    if (state && state !== this.view.state) this.view.setState(state);
+    if (state !== this.view.state) this.view.setState(state);
     this.setReadOnly(readOnly);
   }
 }

@@ -10,8 +10,7 @@ let newest = { version: 0, source: { root: "", files: { "": "" } }, source_hash:
 let draft = createDraft(newest);
 /** @type {string[]} */
 let eventsInForce = [];
-/** @type {string | undefined} */
-let storedAssertions;
+let assertionsHash = "";
 /** @type {Set<() => void>} */
 const listeners = new Set();
 
@@ -95,14 +94,11 @@ export function setNewestVersion(version) {
   setDraft(isFollowing ? { ...createDraft(newest), message, beforeMerge } : { ...draft, overrides: NO_OVERRIDES });
 }
 
-/** @type {(events: string[], assertions: string) => void} */
-export const setGateInputs = (events, assertions) => {
-  [eventsInForce, storedAssertions] = [events, assertions];
+/** @param {Status} status */
+export function setGateInputs({ events, assertions_hash }) {
+  [eventsInForce, assertionsHash] = [events, assertions_hash];
   setDraft(draft);
-};
-
-/** @param {string} text */
-export const setStoredAssertions = (text) => setGateInputs(eventsInForce, text);
+}
 
 /** Returns why a `passed` verdict no longer applies, if it does not. @param {Verdict | undefined} verdict */
 export function describeOutdatedVerdict(verdict) {
@@ -111,16 +107,17 @@ export function describeOutdatedVerdict(verdict) {
     return `Version ${newest.version} was committed after the verdict. Verify again.`;
   if (verdict.events.join("\n") !== eventsInForce.join("\n"))
     return "The events in force changed after the verdict. Verify again.";
+  if (verdict.assertions_hash !== assertionsHash)
+    return "The stored assertions changed after the verdict. Verify again.";
 }
 
 /** Returns why the draft's `passed` verdict does not describe a rollout of the draft, if it does not. */
 export function describeOutdatedSubmission() {
-  const { verdict, assertions, overrides = NO_OVERRIDES } = draft.submission;
+  const { verdict, overrides = NO_OVERRIDES } = draft.submission;
   if (verdict?.state !== "passed") return;
   if (!isEdited() && verdict.base_version !== draft.base.version) return describeMissingEdit();
   const reason = describeOutdatedVerdict(verdict);
   if (reason) return reason;
-  if (assertions !== storedAssertions) return "The stored assertions changed after the verdict. Verify again.";
   if (formatOverrides(overrides) !== formatOverrides(draft.overrides))
     return "The overrides changed after the verdict. Verify again.";
 }

@@ -15,6 +15,7 @@ import {
 import { scheduleCheck } from "./proof.js";
 
 const fileSelector = getControl("file");
+const fileFilter = getControl("file-filter");
 const searchField = getControl("search-text");
 /** The sources that `documents` has. */
 let shownSources = getDraft().sources;
@@ -41,6 +42,11 @@ function focusSearch() {
 
 export function initializeEditor() {
   fileSelector.onchange = () => documents.showFile(fileSelector.value);
+  fileFilter.oninput = () => {
+    const [first] = listMatchingFiles();
+    if (first !== undefined && fileFilter.value.trim()) documents.showFile(first);
+    showFileNames();
+  };
   getElement("search").onsubmit = (event) => {
     event.preventDefault();
     setContent(getElement("search-result"), !selectNextMatch(searchField.value) && "Not found");
@@ -62,26 +68,47 @@ export function openVersion(version) {
   location.hash = "policy";
 }
 
+/** @param {string} name */
+const isFileEdited = (name) => shownSources.files[name] !== getDraft().base.source.files[name];
+
+/** @param {string} name */
+const formatFileLabel = (name) => (isFileEdited(name) ? `${name} (edited)` : name);
+
+function listMatchingFiles() {
+  const query = fileFilter.value.trim().toLowerCase();
+  return Object.keys(shownSources.files).filter((name) => formatFileLabel(name).toLowerCase().includes(query));
+}
+
+/** Lists the shown file and those that match the filter, with the edited ones first. */
+function showFileNames() {
+  const names = [...new Set([...listMatchingFiles(), documents.name])];
+  names.sort((left, right) => Number(isFileEdited(right)) - Number(isFileEdited(left)));
+  setContent(
+    fileSelector,
+    names.map((name) => new Option(formatFileLabel(name), name, false, name === documents.name)),
+  );
+}
+
 function showDraft() {
   const { sources } = getDraft();
   getControl("reset").disabled = isLocked();
   documents.setReadOnly(isLocked());
   if (sources === shownSources) return;
   shownSources = sources;
-  if (!isTyping) {
+  if (isTyping) {
+    const option = fileSelector.querySelector("option:checked");
+    if (option) option.textContent = formatFileLabel(documents.name);
+  } else {
     documents.loadSources(sources);
-    setContent(
-      fileSelector,
-      Object.keys(sources.files).map((name) => new Option(name, name, false, name === documents.name)),
-    );
+    showFileNames();
   }
   scheduleCheck(sources, selectLocation);
 }
 
 /** @type {(name: string, anchor: number, head: number) => void} */
 const selectRange = (name, anchor, head) => {
-  fileSelector.value = name;
   documents.showFile(name, { anchor, head });
+  showFileNames();
 };
 
 /** Searches from the cursor through every file, ignoring case. Returns whether it found `query`. @param {string} query */
@@ -93,7 +120,7 @@ function selectNextMatch(query) {
   const pattern = new RegExp(parts.join("\\\\?/"), "gi");
   pattern.lastIndex = documents.view.state.selection.main.to;
   for (const name of [...names.slice(index), ...names.slice(0, index + 1)]) {
-    const match = pattern.exec(documents.getState(name).doc.toString());
+    const match = pattern.exec(shownSources.files[name]);
     if (!match) continue;
     selectRange(name, match.index, pattern.lastIndex);
     return true;

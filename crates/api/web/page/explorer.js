@@ -1,6 +1,6 @@
 // The route explorer: its form, and the lookup that the URL names.
 
-import { requestJson, requireBase } from "./api.js";
+import { createInputError, fetchVersion, requestJson, requireBase } from "./api.js";
 import { findRuleEdit } from "./causes.js";
 import { createCard, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
 import { getDraft, getNewestVersion, isEdited } from "./draft.js";
@@ -12,6 +12,7 @@ import { MERGE_ADVICE, replacePullAdvice } from "./verdict.js";
 /** @typedef {import("./map.js").RegionMap} RegionMap */
 
 const SUGGESTION_LIMIT = 200;
+const SIMILAR_NAME_LIMIT = 8;
 const NO_WORKERS_MESSAGE = "No worker is up, so there are no routes and nothing can be simulated. Start a worker.";
 
 /** The state that lookups describe. `key` differs whenever a route can. @type {{ map: RegionMap, status: Status, key: string } | undefined} */
@@ -96,7 +97,10 @@ function refreshLookup() {
   if (view !== "routes") return;
   if (!router || !destination) {
     shownLookup = undefined;
-    setContent(getElement("explanation"));
+    setContent(
+      getElement("explanation"),
+      destination && createElement("p.notice", `Enter the router whose route to ${destination} you want to see.`),
+    );
   } else if (
     shownLookup?.hash !== location.hash ||
     shownLookup.key !== network?.key ||
@@ -116,7 +120,33 @@ const fetchMergedEdit = ({ base, sources }, newest) =>
     () => undefined,
   );
 
-/** @param {object} query */
+/**
+ * Restricts `findEdit` to the edits before which the router had a route. A rule that only moved, or that repeats the
+ * effect of an older one, is an ordinary cause.
+ * @type {(findEdit: RuleEditFinder, explanation: Explanation, query: object) => Promise<RuleEditFinder>}
+ */
+const keepCausalEdits = async (findEdit, { stops }, query) => {
+  const versions = new Set(stops.flatMap(({ source }) => (source && findEdit(source)?.previousVersion) ?? []));
+  for (const version of [...versions]) {
+    const policy = (version === getNewestVersion().version ? getNewestVersion() : await fetchVersion(version))?.source;
+    // An old policy may not fit the inventory.
+    const before = await requestJson("explain", { query, policy }).catch(() => undefined);
+    if (!before?.path.length) versions.delete(version);
+  }
+  return (rule) => [findEdit(rule)].find((edit) => edit && versions.has(edit.previousVersion));
+};
+
+/** Names the routers that contain `name`, or else the longest start of it that any contains. @param {string} name */
+function describeUnknownRouter(name) {
+  for (let part = name.toLowerCase(); part; part = part.slice(0, -1)) {
+    const matches = listRouters().filter((other) => other.toLowerCase().includes(part));
+    if (matches.length)
+      return `There is no router "${name}". Similar names: ${matches.slice(0, SIMILAR_NAME_LIMIT).join(", ")}.`;
+  }
+  return `There is no router "${name}".`;
+}
+
+/** @param {{ router: string, destination: string }} query */
 async function showLookup(query) {
   if (!network) return;
   const [{ map, status, key }, policy] = [network, getPolicy()];
@@ -130,10 +160,13 @@ async function showLookup(query) {
   const base_version = policy && isEdited() ? edit.base.version : undefined;
   const needsMerge = base_version !== undefined && base_version !== newest.version;
   const fetchExplanation = async () => {
+    if (!map.routerRegions.has(query.router)) throw createInputError(describeUnknownRouter(query.router));
     if (base_version) await requireBase(edit.base);
     const explanation = await requestJson("explain", { query, policy, base_version });
     const explained = needsMerge ? await fetchMergedEdit(edit, newest) : edit;
-    return createExplanation(explanation, map, status, (rule) => explained && findRuleEdit(rule, explained, records));
+    /** @type {RuleEditFinder} */
+    const findEdit = (rule) => explained && findRuleEdit(rule, explained, records);
+    return createExplanation(explanation, map, status, await keepCausalEdits(findEdit, explanation, query));
   };
   const content = await fetchExplanation().catch((error) => {
     error.message = replacePullAdvice(error.message, MERGE_ADVICE);

@@ -6,7 +6,7 @@ import { openVersion } from "./editor.js";
 import { formatUrl } from "./location.js";
 import { NO_OVERRIDES, OverrideControls, confirmChange } from "./overrides.js";
 import { showSubmission, submitChange } from "./submission.js";
-import { createVersionLink, createVersionNotes, showHistoryDetail } from "./version.js";
+import { createVersionLink, createVersionNotes, showHistoryDetail, watchLinkedVerdict } from "./version.js";
 
 const PAGE_SIZE = 20;
 const HEADERS = ["Version", "Policy", "Author", "Time", "Message", "#Lost", "#Gained", "#Changed", ""];
@@ -18,6 +18,7 @@ const overrideControls = new OverrideControls(getElement("rollback-overrides"));
 const showError = (error) => showSubmission({ error }, output, overrideControls);
 
 export function initializeHistory() {
+  watchLinkedVerdict();
   getElement("compare").onsubmit = (event) => {
     event.preventDefault();
     location.hash = formatUrl("#history", {
@@ -72,18 +73,29 @@ export async function loadHistory(identity, newerRecords = []) {
 /** @type {(version: number, newestVersion: number) => Promise<void>} */
 const rollBack = async (version, newestVersion) => {
   const overrides = overrideControls.readOverrides();
-  // The next rollback can be to another version, so it starts without overrides.
+  const rollback_inventory = getControl("rollback-inventory").checked;
+  const parts = rollback_inventory ? "the source and the inventory" : "the source";
+  const note = rollback_inventory ? "" : " The inventory stays as it is.";
+  if (!confirmChange(`Deploy ${parts} of version ${version} as a new version?${note}`, overrides)) return;
+  // The next rollback can be to another version, so it starts without options.
   overrideControls.showOverrides(NO_OVERRIDES);
-  if (!confirmChange(`Deploy the source of version ${version} as a new version?`, overrides)) return;
+  getControl("rollback-inventory").checked = false;
   const message = `Roll back to version ${version}`;
   const request_id = crypto.randomUUID();
-  const body = { rollback_version: version, expect_version: newestVersion, message, request_id, ...overrides };
+  const body = {
+    rollback_version: version,
+    rollback_inventory,
+    expect_version: newestVersion,
+    message,
+    request_id,
+    ...overrides,
+  };
   await submitChange(
     request_id,
     async () => body,
     (submission) => {
       getControl("history-actions").disabled = Boolean(submission.progress || submission.mayComplete);
-      showSubmission(submission, output, overrideControls);
+      showSubmission({ ...submission, rollout: body }, output, overrideControls);
     },
   );
 };

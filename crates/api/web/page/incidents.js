@@ -42,7 +42,10 @@ const listIncidents = (status, overloads) => {
     downIds.length > 0 && [
       "warning",
       `${downIds.length} of ${controllers.length} controllers down`,
-      `These controllers are not up: ${downIds.join(", ")}. Start them: without a majority, no change is possible.`,
+      `These controllers are not up: ${downIds.join(", ")}. ` +
+        (2 * downIds.length < controllers.length
+          ? "Changes still work. Start them, because another failure would stop all changes."
+          : "Start them: without a majority, no change is possible."),
     ],
     !status.is_version_confirmed && [
       "warning",

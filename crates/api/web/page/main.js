@@ -58,18 +58,17 @@ const fetchState = (path) => requestJson(path, undefined, AbortSignal.timeout(PO
  * @param {Identity} identity
  */
 async function refreshState(identity) {
-  /** @type {[Status, ConvergenceSample[], Refusal[], { text: string }]} */
-  const [status, samples, refusals, assertions] = await Promise.all([
+  /** @type {[Status, ConvergenceSample[], Refusal[]]} */
+  const [status, samples, refusals] = await Promise.all([
     fetchState("status"),
     fetchState("convergence"),
     fetchState("refusals"),
-    fetchState("assertions"),
   ]);
   saveControllers(status.nodes.filter((node) => node.role === "controller"));
   const versions = `${status.committed_version} ${status.deployed_version}`;
   const routesKey = JSON.stringify([versions, status.state_id, status.events, status.outage, hasWorkers(status)]);
   const loads = pollLoads(status, hasWorkers(status));
-  const state = JSON.stringify([status, samples, refusals, assertions, loads.notice]);
+  const state = JSON.stringify([status, samples, refusals, loads.notice]);
   if (state !== shownState) {
     clearOutdatedLookup(status, routesKey);
     showIncidents(status, loads);
@@ -77,7 +76,7 @@ async function refreshState(identity) {
     showRollouts(status.rollouts);
     showRefusals(refusals);
     showConvergence(samples);
-    setGateInputs(status.events, assertions.text);
+    setGateInputs(status);
     const [graph, newest] = await Promise.all([
       fetchState("regions"),
       status.committed_version !== getNewestVersion().version && fetchVersion(),

@@ -42,6 +42,9 @@ export const confirmChange = (question, overrides) =>
   confirm([question, formatOverrides(overrides)].filter(Boolean).join("\n\nOverrides: "));
 
 export class OverrideControls {
+  /** Why the user may not accept a kind of finding, by its name. @type {Record<string, string>} */
+  disabledReasons = {};
+
   /** Fills `container` with the controls. @param {HTMLElement} container */
   constructor(container) {
     /** @type {(type: string, label: string, flag: string) => HTMLInputElement} */
@@ -59,6 +62,13 @@ export class OverrideControls {
     }));
     this.prefixes = addInput("text", "Allow losses within prefixes", "--allow-loss-to");
     this.selective = addInput("text", "Allow selected findings, separated by semicolons", "--allow");
+  }
+
+  /** An empty `reason` leaves the override available. @type {(name: string, reason: string) => void} */
+  disableAllowance(name, reason) {
+    this.disabledReasons[name] = reason;
+    const input = this.allowances.find((allowance) => allowance.name === name)?.input;
+    Object.assign(input ?? {}, { disabled: Boolean(reason), title: reason });
   }
 
   /** Enters a value for `--allow`, as if the user had typed it. @param {string} allowance */

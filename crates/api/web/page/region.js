@@ -8,12 +8,16 @@ import { MapViewport } from "./map.js";
 import { FilteredTable } from "./table.js";
 import { createUtilization, formatRate } from "./traffic.js";
 
-const MAX_LINK_COUNT = 100;
 const TONES_WORST_FIRST = ["bad", "warning", "good"];
 
 const viewport = new MapViewport("Map of the regions");
 const regionTable = new FilteredTable(getElement("regions"), "Regions", ["Region", "State", "#Routers", "#Links"]);
-const loadTable = new FilteredTable(getElement("loads"), "Busiest links", ["Link", "#Load", "#Utilization"]);
+const loadTable = new FilteredTable(
+  getElement("loads"),
+  "Busiest links",
+  ["Link", "#Load", "#Utilization"],
+  ([link, load, utilization]) => [link, load, createUtilization(/** @type {number | null} */ (utilization))],
+);
 const routerTable = new FilteredTable(getElement("region-routers"), "Routers", ["Router", "State", "Worker"]);
 const linkTable = new FilteredTable(getElement("region-links"), "Links", [
   "Link",
@@ -46,13 +50,11 @@ export function showRegions(newMap, { links, notice }) {
   setContent(getElement("load-state"), notice);
   if (links !== loads) {
     loadTable.showRows(
-      links
-        .slice(0, MAX_LINK_COUNT)
-        .map(({ router, neighbor, load_mbps, utilization }) => [
-          `${router} → ${neighbor}`,
-          formatRate(load_mbps),
-          createUtilization(utilization),
-        ]),
+      links.map(({ router, neighbor, load_mbps, utilization }) => [
+        `${router} → ${neighbor}`,
+        formatRate(load_mbps),
+        utilization,
+      ]),
     );
   }
   [map, loads] = [newMap, links];

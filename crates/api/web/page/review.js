@@ -16,7 +16,6 @@ import {
   getNewestVersion,
   isEdited,
   isLocked,
-  setStoredAssertions,
   updateDraft,
 } from "./draft.js";
 import { OverrideControls, confirmChange, formatOverrides } from "./overrides.js";
@@ -35,6 +34,7 @@ export function initializeReview(identity) {
   const missingVerifyRight = describeMissingRight(identity, "verify", "Verify");
   missingDeployRight = describeMissingRight(identity, "deploy", "Roll out");
   setContent(getElement("editor-rights"), `${missingVerifyRight} ${missingDeployRight}`.trim());
+  overrideControls.disableAllowance("assertion", describeMissingRight(identity, "admin", "This override"));
   getElement("message").oninput = () => updateDraft({ message: getControl("message").value });
   getElement("overrides").oninput = () => updateDraft({ overrides: overrideControls.readOverrides() });
   Object.assign(getElement("verify"), { disabled: Boolean(missingVerifyRight), title: missingVerifyRight });
@@ -75,7 +75,6 @@ const submitDraft = (fields) => {
     });
   const createBody = async () => {
     await requireBase(draft.base);
-    if (!requestId) setStoredAssertions((inputs.assertions = (await requestWithIdleTimeout("assertions")).text));
     return { ...(await preparePolicy(draft, fields.expect_version)), ...overrides, ...fields };
   };
   if (requestId && draft.submission.mayComplete) resolveRollout(requestId, onUpdate, signal);

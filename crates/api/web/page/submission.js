@@ -43,12 +43,12 @@ export const resolveRollout = async (requestId, onUpdate, signal, error) => {
 };
 
 /** @type {(submission: Submission, output: HTMLElement, controls: import("./overrides.js").OverrideControls) => void} */
-export const showSubmission = ({ progress, verdict, error, mayComplete }, output, controls) => {
+export const showSubmission = ({ progress, verdict, error, mayComplete, rollout }, output, controls) => {
   const wasInProgress = Boolean(output.querySelector("progress"));
   setContent(
     output,
     progress && createProgress(progress),
-    verdict && createVerdict(verdict, (allowance) => controls.addAllowance(allowance)),
+    verdict && (describeRace(verdict, rollout) ?? createVerdict(verdict, controls)),
     error && createElement("div.notice.bad", createDiagnostic(describeError(error))),
     mayComplete &&
       createElement("p.notice.warning", "The rollout may still complete. The page is waiting for its outcome."),
@@ -59,6 +59,16 @@ export const showSubmission = ({ progress, verdict, error, mayComplete }, output
   // The controls above the outcome stay in view, as far as both fit.
   for (const element of [output.previousElementSibling, output.firstElementChild])
     element?.scrollIntoView({ block: "nearest" });
+};
+
+/**
+ * Replaces the refusal of a rollout that expected an earlier version, whose diff would revert the newer one.
+ * @type {(verdict: Verdict, rollout: RequestFields | undefined) => HTMLElement | undefined}
+ */
+const describeRace = ({ state, base_version }, rollout) => {
+  if (state !== "refused" || base_version <= (rollout?.expect_version ?? Infinity)) return;
+  const cause = `Version ${base_version} was committed after you confirmed this change, so nothing was deployed.`;
+  return createElement("p.notice.bad", `${cause} Review that version, then submit the change again.`);
 };
 
 /** @param {ProgressUpdate} progress */

@@ -21,8 +21,10 @@ export class FilteredTable {
    * @param {HTMLElement} card
    * @param {string} title
    * @param {string[]} headers
+   * @param {(row: Content[]) => Content[]} decorateRow
    */
-  constructor(card, title, headers) {
+  constructor(card, title, headers, decorateRow = (row) => row) {
+    this.decorateRow = decorateRow;
     this.card = card;
     this.title = title;
     this.headers = headers;
@@ -32,7 +34,10 @@ export class FilteredTable {
     setContent(card, createElement("div.row", this.#heading, this.#filter), this.area).hidden = true;
   }
 
-  /** Hides the card if there are no rows. @param {Content[][]} rows */
+  /**
+   * Hides the card if there are no rows. A row may be text, which `decorateRow` turns into elements only if it is shown.
+   * @param {Content[][]} rows
+   */
   showRows(rows) {
     this.#rows = rows;
     const query = this.#filter.value.trim().toLowerCase();
@@ -46,7 +51,7 @@ export class FilteredTable {
     setContent(this.#heading, `${this.title} (`, query && [matches.length, " of "], rows.length, ")");
     setContent(
       this.area,
-      createTable(this.headers, matches.slice(0, this.#rowLimit)),
+      createTable(this.headers, matches.slice(0, this.#rowLimit).map(this.decorateRow)),
       matches.length > this.#rowLimit && createButton("Show all rows", showAllRows),
     );
   }

@@ -23,7 +23,7 @@ import {
   describeLatency,
 } from "./traffic.js";
 
-/** @typedef {(allowance: string) => void} AllowanceHandler */
+/** @typedef {import("./overrides.js").OverrideControls} OverrideControls */
 
 /** The length of each unit in seconds, longest first. @type {[Intl.RelativeTimeFormatUnit, number][]} */
 const AGE_UNITS = [
@@ -40,9 +40,9 @@ export const replacePullAdvice = (reason, advice = "") =>
     .replace(/Run `pull --out DIR` and repeat the edit on version \d+\./, advice)
     .replace("; `pull` writes the merged files", "");
 
-/** With `onAllow`, each refused finding has a button that enters its override. @type {(verdict: Verdict, onAllow?: AllowanceHandler) => Content} */
-export const createVerdict = (verdict, onAllow) => [
-  createSummary(verdict, onAllow),
+/** With `controls`, each refused finding has a button that enters its override. @type {(verdict: Verdict, controls?: OverrideControls) => Content} */
+export const createVerdict = (verdict, controls) => [
+  createSummary(verdict, controls),
   verdict.warnings.map((warning) => createElement("p.notice.warning", warning)),
   verdict.source_diff && createSourceDiff(verdict.source_diff),
   verdict.inventory_diff && createInventoryDiff(verdict.inventory_diff),
@@ -85,9 +85,9 @@ export function refreshAges() {
 
 /**
  * @param {Verdict} verdict
- * @param {AllowanceHandler} [onAllow]
+ * @param {OverrideControls} [controls]
  */
-function createSummary(verdict, onAllow) {
+function createSummary(verdict, controls) {
   const outdatedReason = describeOutdatedVerdict(verdict);
   const [phase] = verdict.phases;
   const overrides = formatOverrides(verdict.overrides);
@@ -117,8 +117,8 @@ function createSummary(verdict, onAllow) {
     verdict.reversals.map((reversal) =>
       createElement("p", createElement("strong", reversal.replace(/^(?=version )/, "It undoes "))),
     ),
-    verdict.reason && createDiagnostic(replacePullAdvice(verdict.reason, onAllow && MERGE_ADVICE)),
-    verdict.findings.map((finding) => createFinding(finding, onAllow)),
+    verdict.reason && createDiagnostic(replacePullAdvice(verdict.reason, controls && MERGE_ADVICE)),
+    verdict.findings.map((finding) => createFinding(finding, controls)),
     verdict.sweep && createElement("p", createElement("strong", describeFailures(verdict.sweep))),
     verdict.diff?.latency && createElement("p", `${describeLatency(verdict.diff.latency)}.`),
     verdict.undecided_assertions.length > 0 &&
@@ -147,13 +147,15 @@ const createExample = (example) =>
     createPath(example.path),
   ];
 
-/** The verdict's reason describes a refused finding. @type {(finding: Finding, onAllow?: AllowanceHandler) => Content} */
-const createFinding = ({ kind, is_allowed, description, allowance }, onAllow) =>
+/** The verdict's reason describes a refused finding. @type {(finding: Finding, controls?: OverrideControls) => Content} */
+const createFinding = ({ kind, is_allowed, description, allowance }, controls) =>
   createElement(
     "div.row.finding",
     createBadge(is_allowed ? "warning" : "refused", `${kind}: ${is_allowed ? "allowed" : "refused"}`),
     allowance ? createElement("code", allowance) : description,
-    allowance && onAllow && createButton(`Allow this ${kind}`, () => onAllow(allowance)),
+    allowance &&
+      controls &&
+      createButton(`Allow this ${kind}`, () => controls.addAllowance(allowance), controls.disabledReasons[kind]),
   );
 
 /** Lists the states of the network in which the change does harm. @param {StateComparison[]} states */

@@ -1,7 +1,7 @@
 // The version, comparison or verdict that the URL names.
 
 import { ApiError, requestJson } from "./api.js";
-import { fetchSourceDiffs, listChangedTables } from "./diff.js";
+import { createInventoryDiff, fetchSourceDiffs, listChangedTables } from "./diff.js";
 import {
   createBadge,
   createCard,
@@ -12,11 +12,30 @@ import {
   getElement,
   setContent,
 } from "./dom.js";
+import { addDraftListener, describeOutdatedVerdict } from "./draft.js";
 import { formatUrl, parseLocation } from "./location.js";
 import { formatOverrides } from "./overrides.js";
 import { createVerdict } from "./verdict.js";
 
 const MAX_LISTED_COUNT = 20;
+
+/** The last verdict that a link named, and why it is shown as outdated. @type {{ verdict?: Verdict, outdatedReason?: string }} */
+let linked = {};
+
+/** Shows the linked verdict again whenever it becomes outdated. */
+export const watchLinkedVerdict = () =>
+  addDraftListener(() => {
+    const { verdict, outdatedReason } = linked;
+    if (!verdict || verdict.request_id !== parseLocation().parameters.verdict) return;
+    if (outdatedReason !== describeOutdatedVerdict(verdict))
+      setContent(getElement("history-detail"), createLinkedVerdict(verdict));
+  });
+
+/** @param {Verdict} verdict */
+function createLinkedVerdict(verdict) {
+  linked = { verdict, outdatedReason: describeOutdatedVerdict(verdict) };
+  return createVerdict(verdict);
+}
 
 /** @param {number} version */
 export const createVersionLink = (version) => createLink(formatUrl("#history", { version }), `v${version}`);
@@ -53,7 +72,10 @@ export const fetchComparison = async (oldVersion, newVersion) => {
   ]);
   const omittedCount = versionCount - records.length;
   return [
-    records.map(createByline),
+    records.map((record) => [
+      createByline(record),
+      record.verdict.inventory_diff && createInventoryDiff(record.verdict.inventory_diff),
+    ]),
     omittedCount > 0 && createElement("p.muted", "Earlier versions not listed: ", omittedCount),
     diffs,
   ];
@@ -77,7 +99,7 @@ function parseVersion(text = "") {
 
 /** @param {Record<string, string | undefined>} parameters */
 async function fetchDetail({ verdict, version, base }) {
-  if (verdict) return createVerdict(await requestJson(formatUrl("verdict", { request_id: verdict })));
+  if (verdict) return createLinkedVerdict(await requestJson(formatUrl("verdict", { request_id: verdict })));
   if (base) {
     const comparison = await fetchComparison(parseVersion(base), parseVersion(version));
     return createCard(`From version ${base} to version ${version}`, createElement("div.stack", comparison));

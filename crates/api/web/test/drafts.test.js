@@ -93,7 +93,7 @@ for (const needsMerge of [false, true]) {
     const route = await request;
     const version = await deployFiles({ ...files, "blocked.txt": "192.0.2.0/24\n198.51.100.0/24\n" });
     await route.continue();
-    assert.match(await page.innerText("#verdict .notice"), new RegExp(`^refused[^]*newest version is ${version}`));
+    assert.match(await page.innerText("#verdict .notice"), new RegExp(`^Version ${version} was committed after`));
     await waitForVersion(version);
     await locateLossOverride().check();
     await clickButton("Roll out");
@@ -184,7 +184,7 @@ test("a merge keeps a renamed root, and two replacements of one prefix conflict"
   await clickButton("Merge into the draft");
   await waitForText("#conflicts", /yours:.*172\.32[^]*theirs:.*172\.48/);
   await clickButton("Keep mine at each conflict");
-  assert.deepEqual(await page.locator("#file option").allTextContents(), ["blocked.txt", "site.mr"]);
+  assert.deepEqual(await page.locator("#file option").allTextContents(), ["blocked.txt (edited)", "site.mr"]);
 });
 
 test("a draft over the storage quota is not replaced by an older one", async () => {

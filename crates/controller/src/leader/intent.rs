@@ -117,6 +117,10 @@ impl Intent {
         self.network.list_events_in_force().iter().map(ToString::to_string).collect()
     }
 
+    pub(super) fn hash_assertions(&self) -> String {
+        format!("{:016x}", metaroute_network::hash_text(&self.assertions))
+    }
+
     /// Parses `text`, or else the stored assertions.
     pub fn parse_assertions(&self, text: Option<&str>) -> ApiResult<Assertions> {
         match text {
@@ -185,7 +189,12 @@ impl JobPlan {
             return Err(ApiError::internal("the job is not a dry run"));
         };
         report.warnings.extend(self.intent.warnings.iter().chain(&check.report.warnings).cloned());
-        let verdict = Verdict { base_version: self.intent.version, events: self.intent.format_events(), ..check };
+        let verdict = Verdict {
+            base_version: self.intent.version,
+            events: self.intent.format_events(),
+            assertions_hash: self.intent.hash_assertions(),
+            ..check
+        };
         Ok(metaroute_policy::catch_panic(|| verdict.judge_report(*report, overrides.clone()))?)
     }
 }

@@ -59,6 +59,7 @@ impl Leader {
             connectivity.members.is_empty() && nodes.values().all(|node| node.state != NodeState::Unreachable);
         let totals = self.monitor.totals.clone().or_else(|| has_no_routes.then(Totals::default));
         Status {
+            assertions_hash: self.intent.as_ref().map(|intent| intent.hash_assertions()).unwrap_or_default(),
             deployed_version: self.state.deployed_version,
             committed_version: self.state.get_committed_version(),
             policy_name: self.state.policy_name.clone(),

@@ -47,6 +47,9 @@ pub struct Status {
     pub evicted_workers: Vec<NodeId>,
     /// The injected events in force.
     pub events: Vec<String>,
+    /// Identifies the stored assertions, as in a verdict. Empty in the answer of a worker.
+    #[serde(default)]
+    pub assertions_hash: String,
     /// The rollouts that are neither deployed nor refused yet, oldest first.
     pub rollouts: Vec<RolloutStatus>,
 }
