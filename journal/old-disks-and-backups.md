@@ -67,7 +67,8 @@ of the header. A node that starts on such a file needs no check: it has an old d
 
 That last argument made the durability of one node depend on the others, and hid the damage from the operator. Both databases
 now commit in two phases, for one more `fsync` in each write, so a damaged last commit is an error. The restore keeps its flag for
-the files of 0.6.0 and earlier.
+the files of 0.6.0 and earlier. It had refused a file whose other commit slot was newer, which two phases make the normal state for
+the length of an `fsync`: a test that kills a controller found that within minutes. It now takes the newer of two intact slots.
 
 ## Tokens
 

@@ -10,7 +10,12 @@ use anyhow::{Context, ensure};
 use metaroute_protocol::HistoryId;
 use metaroute_transport::{catch_database_panic, decode_message};
 use redb::{DatabaseError, ReadableDatabase, StorageError};
-use std::{fs::File, ops::RangeInclusive, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    ops::{Range, RangeInclusive},
+    os::unix::fs::FileExt,
+    path::Path,
+};
 
 pub(crate) const CACHE_BYTES: usize = 16 << 20;
 const DAMAGED: &str = "the file is damaged, or a crash interrupted its last write: use another backup or database";
@@ -21,7 +26,10 @@ const MAGIC_NUMBER: &[u8] = b"redb\x1a\x0a\xa9\x0d\x0a";
 const FLAGS_OFFSET: usize = MAGIC_NUMBER.len();
 const PRIMARY_SLOT_FLAG: u8 = 1;
 const TWO_PHASE_COMMIT_FLAG: u8 = 4;
-const TRANSACTION_ID_OFFSETS: [usize; 2] = [168, 296];
+const SLOT_OFFSETS: [usize; 2] = [64, 192];
+// Within a slot.
+const TRANSACTION_ID_RANGE: Range<usize> = 104..112;
+const CHECKSUM_RANGE: Range<usize> = 112..128;
 
 /// What a verified file says about its origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,15 +111,24 @@ fn is_legacy_format(store: &impl ReadableDatabase) -> anyhow::Result<bool> {
 
 /// redb takes a wrong checksum in the last commit for an interrupted write, and silently opens the commit before it. It
 /// has no option against that, but never does it to a two-phase commit, so this marks the last commit as one.
+///
+/// The other slot is newer after a crash between the two phases, or if the flag that selects the slot is damaged.
 fn require_last_commit(file: &File) -> anyhow::Result<()> {
     let mut header = [0; HEADER_BYTES];
     file.read_exact_at(&mut header, 0).context("it is not a backup")?;
     ensure!(header.starts_with(MAGIC_NUMBER), "it is not a backup");
-    let primary_slot = usize::from(header[FLAGS_OFFSET] & PRIMARY_SLOT_FLAG);
-    let ids =
-        TRANSACTION_ID_OFFSETS.map(|offset| u64::from_le_bytes(std::array::from_fn(|index| header[offset + index])));
-    ensure!(ids[primary_slot] >= ids[1 - primary_slot], DAMAGED);
-    Ok(file.write_all_at(&[header[FLAGS_OFFSET] | TWO_PHASE_COMMIT_FLAG], FLAGS_OFFSET as u64)?)
+    let ids = SLOT_OFFSETS.map(|offset| read_transaction_id(&header[offset..]));
+    let primary_slot = header[FLAGS_OFFSET] & PRIMARY_SLOT_FLAG;
+    let primary_id = ids[usize::from(primary_slot)].context(DAMAGED)?;
+    let is_other_newer = ids[usize::from(1 - primary_slot)] > Some(primary_id);
+    let flags = (header[FLAGS_OFFSET] | TWO_PHASE_COMMIT_FLAG) ^ if is_other_newer { PRIMARY_SLOT_FLAG } else { 0 };
+    Ok(file.write_all_at(&[flags], FLAGS_OFFSET as u64)?)
+}
+
+/// Returns `None` if the checksum of `slot` is wrong.
+fn read_transaction_id(slot: &[u8]) -> Option<u64> {
+    let is_intact = xxhash_rust::xxh3::xxh3_128(&slot[..CHECKSUM_RANGE.start]).to_le_bytes() == slot[CHECKSUM_RANGE];
+    slot[TRANSACTION_ID_RANGE].try_into().ok().filter(|_| is_intact).map(u64::from_le_bytes)
 }
 
 #[cfg(test)]
@@ -138,6 +155,10 @@ mod tests {
             anyhow::Ok(read_value::<String>(&redb::Database::open(&copy_path)?.begin_read()?, "key").unwrap().unwrap())
         };
         assert_eq!(read_verified(&bytes).unwrap(), EXPECTED);
+        // This is also the state between the two phases of a commit.
+        bytes[FLAGS_OFFSET] ^= PRIMARY_SLOT_FLAG;
+        assert_eq!(read_verified(&bytes).unwrap(), EXPECTED);
+        bytes[FLAGS_OFFSET] ^= PRIMARY_SLOT_FLAG;
         for offset in 0..HEADER_BYTES {
             bytes[offset] ^= 1;
             assert!(read_verified(&bytes).ok().is_none_or(|value| value == EXPECTED), "offset is {offset}");
