@@ -23,16 +23,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     let assertions = Assertions::parse(assertions, &std::fs::read_to_string(assertions)?)?;
     let is_swept = |kind: &FailureKind| std::env::var("SWEEP").is_ok_and(|kinds| kinds.contains(kind.as_str()));
     let kinds: Vec<_> = FailureKind::ALL.into_iter().filter(is_swept).collect();
+    let base = Arc::new(Sources::load(Path::new(policies.first().ok_or("expected BASE")?))?);
     let task = Task::DryRun {
         version: 2,
         sweep: (!kinds.is_empty()).then(|| SweepQuery { kinds, ..Default::default() }),
-        base: Some(Arc::new(Sources::load(Path::new(policies.first().ok_or("expected BASE")?))?)),
+        base: Some(base.clone()),
         events: EventScript::default(),
         assertions,
         overrides: Default::default(),
     };
-    let executor = Executor::new();
-    println!("converge ms  compare ms    rest ms     bytes  merge ms     routes  policy");
+    let (executor, base_evaluator) = (Executor::new(), BaseEvaluator::default());
+    println!("converge ms  compare ms    rest ms     bytes  merge ms  finish ms     routes  policy");
     for path in policies {
         let job = Job { policy: Arc::new(Sources::load(Path::new(path))?), task: task.clone() };
         let start = Instant::now();
@@ -42,17 +43,20 @@ fn main() -> Result<(), Box<dyn Error>> {
             |name| timings.0.iter().find(|time| time.stage.ends_with(name)).map_or(0.0, |time| time.seconds);
         let mut output = output?;
         let bytes = postcard::to_stdvec(&output.clone().omit_repeated_parts(Slice { index: 1, count: 2 }))?;
-        let report = output.clone().finish(&job, &state.network)?;
+        let (mut explained, start) = (output.clone(), Instant::now());
+        explained.explain_changes([&base, &job.policy], [&state.network; 2], &base_evaluator)?;
+        let (report, finish_time) = (explained.finish(&job, &state.network)?, start.elapsed());
         let start = Instant::now();
         output.merge(postcard::from_bytes(&bytes)?)?;
         let JobReport::DryRun(report) = report else { unreachable!("the task is a dry run") };
         println!(
-            "{:11.1} {:11.1} {:10.1} {:9} {:9.3} {:10}  {path}",
+            "{:11.1} {:11.1} {:10.1} {:9} {:9.3} {:10.1} {:10}  {path}",
             1e3 * get_seconds("converge the change"),
             1e3 * get_seconds("compare"),
             1e3 * rest_seconds,
             bytes.len(),
             1e3 * start.elapsed().as_secs_f64(),
+            1e3 * finish_time.as_secs_f64(),
             report.diff.map_or(0, |diff| diff.changed_count + diff.lost_count + diff.gained_count),
         );
     }

@@ -3,7 +3,7 @@
 use crate::error::{AnalysisError, Result};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
-use crate::replay::{PathEvaluator, locate_source};
+use crate::replay::PathEvaluator;
 use crate::routes::trace_packet;
 use crate::slice::list_origin_routers;
 use crate::{Candidate, CandidateOutcome, ExplainQuery, Explanation, ForwardingMatch, Lookup, RouteStatus};
@@ -117,7 +117,7 @@ fn find_uncovered_address(block: IpNet, sorted_prefixes: &[IpNet]) -> Option<IpA
 /// The converged routes to one destination.
 struct Routes<'a> {
     model: &'a Model,
-    evaluator: PathEvaluator<'a>,
+    evaluator: PathEvaluator,
     destination: DestinationId,
     table: &'a Table,
 }
@@ -157,7 +157,7 @@ impl Routes<'_> {
                     (CandidateOutcome::Selected, "selected".into())
                 }
                 Err(prohibition) => {
-                    let source = source.insert(locate_source(self.model, prohibition.span));
+                    let source = source.insert(self.evaluator.locate_source(prohibition.span));
                     (CandidateOutcome::Prohibited, format!("prohibited by {source}"))
                 }
             },
@@ -204,7 +204,7 @@ impl Routes<'_> {
         candidate.outcome = CandidateOutcome::Lost;
         candidate.reason = format!("lost on {}: {value} ranks worse than {best_value}", component.name);
         candidate.component = Some(component.name.clone());
-        candidate.source = Some(locate_source(self.model, component.span));
+        candidate.source = Some(self.evaluator.locate_source(component.span));
     }
 
     /// Returns the path of `target` as if every link and router were up, or `None` if it has none or nothing is down.

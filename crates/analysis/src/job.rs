@@ -164,6 +164,14 @@ impl JobOutput {
 
     /// Ranks the merged output and resolves its names. `job` and `network` are those that the slices ran on.
     pub fn finish(self, job: &Job, network: &Network) -> Result<JobReport> {
+        self.finish_against(job, network, network)
+    }
+
+    /// As [`Self::finish`], for slices whose base ran on `base_network`.
+    pub fn finish_against(mut self, job: &Job, network: &Network, base_network: &Network) -> Result<JobReport> {
+        if let Task::DryRun { base: Some(base), .. } = &job.task {
+            self.explain_changes([base, &job.policy], [base_network, network], &Default::default())?;
+        }
         Ok(match (*self.0, &job.task) {
             (TaskOutput::DryRun(mut output), Task::DryRun { assertions, sweep, .. }) => {
                 let sweep = output

@@ -4,7 +4,7 @@ use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, RouterId};
 
 /// The path of a route: `arcs[0]` is the link over which `router` learns it, and the last arc's sender is the origin.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Path {
     pub(crate) router: RouterId,
     pub(crate) arcs: Vec<ArcId>,

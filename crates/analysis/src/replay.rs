@@ -1,44 +1,47 @@
-//! Recomputes the weight of a path with the reference evaluator, because tables store only selections.
+//! Recomputes the weight of a path with the reference evaluator, because tables store only selections. It serves
+//! explanations alone: no slice of a verdict uses it.
 
-use crate::SourceLine;
+use crate::error::{AnalysisError, Result};
 use crate::path::Path;
+use crate::{SourceLine, abbreviate_text};
 use metaroute_engine::Model;
-use metaroute_network::{ArcContext, ArcId, DestinationId, OriginContext};
-use metaroute_policy::{GuardIndex, Prohibition, Span, Weight};
-use metaroute_report::abbreviate_text;
-use std::sync::{Arc, OnceLock};
+use metaroute_network::{ArcContext, ArcId, Bindings, DestinationId, Network, OriginContext};
+use metaroute_policy::{GuardIndex, Policy, Prohibition, Span, Weight};
+use std::sync::Arc;
 
-/// The index of one policy's rules, which the first evaluator that needs it builds.
-pub(crate) type SharedGuards = Arc<OnceLock<GuardIndex>>;
-
-pub(crate) struct PathEvaluator<'a> {
-    model: &'a Model,
-    guards: SharedGuards,
+pub(crate) struct PathEvaluator {
+    pub(crate) policy: Arc<Policy>,
+    pub(crate) network: Network,
+    bindings: Bindings,
+    guards: GuardIndex,
 }
 
-impl<'a> PathEvaluator<'a> {
-    pub(crate) fn new(model: &'a Model) -> Self {
-        Self::with_guards(model, Arc::default())
+impl PathEvaluator {
+    pub(crate) fn new(model: &Model) -> Self {
+        Self::from_bindings(model.policy().clone(), model.network(), model.bindings().clone())
     }
 
-    pub(crate) fn with_guards(model: &'a Model, guards: SharedGuards) -> Self {
-        Self { model, guards }
+    /// It shares the columns that `base` declares in the same way.
+    pub(crate) fn bind(policy: Arc<Policy>, network: &Network, base: Option<&Self>) -> Result<Self> {
+        let base = base.filter(|base| base.network.shares_attributes_with(network));
+        let bindings = network.rebind(&policy.program, base.map(|base| (&*base.policy.program, &base.bindings)));
+        Ok(Self::from_bindings(policy, network, bindings.map_err(AnalysisError::from_input)?))
     }
 
-    fn load_guards(&self) -> &GuardIndex {
-        self.guards.get_or_init(|| GuardIndex::new(self.model.policy()))
+    fn from_bindings(policy: Arc<Policy>, network: &Network, bindings: Bindings) -> Self {
+        Self { guards: GuardIndex::new(&policy), policy, network: network.clone(), bindings }
     }
 
     /// Returns the weight of `path`, or the first prohibition on it. Its last router must originate `destination`.
     pub(crate) fn evaluate_path(&self, destination: DestinationId, path: &Path) -> Result<Weight, Prohibition> {
-        let (network, bindings, program) = (self.model.network(), self.model.bindings(), &self.model.policy().program);
+        let (Self { network, bindings, .. }, program) = (self, &self.policy.program);
         let origin = path.list_routers(network).next_back();
         let originations = network.get_originations(destination);
         // Only a table that fails the audit has a path with no origination.
         let origination = *(originations.iter().find(|origination| Some(origination.router) == origin))
-            .ok_or(Prohibition { span: self.model.policy().body_span })?;
+            .ok_or(Prohibition { span: self.policy.body_span })?;
         let context = OriginContext { program, bindings, origination, prefix: network.get_prefix(destination) };
-        let weight = self.load_guards().originate(&context)?;
+        let weight = self.guards.originate(&context)?;
         path.arcs.iter().try_rfold(weight, |weight, &arc| self.extend_weight(destination, &weight, arc))
     }
 
@@ -48,14 +51,14 @@ impl<'a> PathEvaluator<'a> {
         weight: &Weight,
         arc: ArcId,
     ) -> Result<Weight, Prohibition> {
-        let (network, bindings, program) = (self.model.network(), self.model.bindings(), &self.model.policy().program);
-        self.load_guards()
+        let (Self { network, bindings, .. }, program) = (self, &self.policy.program);
+        self.guards
             .extend(weight, &ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) })
     }
-}
 
-pub(crate) fn locate_source(model: &Model, span: Span) -> SourceLine {
-    let location = model.policy().sources.locate_span(span);
-    let [line, end_line] = [location.line, location.end_line].map(|number| number as u32);
-    SourceLine { file: location.file, line, end_line, text: abbreviate_text(&location.text) }
+    pub(crate) fn locate_source(&self, span: Span) -> SourceLine {
+        let location = self.policy.sources.locate_span(span);
+        let [line, end_line] = [location.line, location.end_line].map(|number| number as u32);
+        SourceLine { file: location.file, line, end_line, text: abbreviate_text(&location.text) }
+    }
 }

@@ -61,3 +61,7 @@ impl RouteCounter {
         RouteCount { count: self.count, example: self.example.map(|example| example.route) }
     }
 }
+
+pub(crate) fn format_pairs(count: u64) -> String {
+    crate::format_count(count, "(prefix, router) pair")
+}

@@ -1,44 +1,77 @@
 //! Sums by router or link, of which a slice has few, so that its output does not grow with the network.
 
-use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 use std::ops::AddAssign;
 
-/// The values other than zero, each with the distance from the index of the one before it, which encodes in one byte.
+/// A shorter vector is never compacted.
+const MIN_COMPACTED_LENGTH: usize = 1 << 16;
+
+/// A list of addends, each for one index. Adding another vector takes time in proportion to that one alone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct SparseVector<T>(Vec<(u32, T)>);
+pub(crate) struct SparseVector<T> {
+    /// Each has the distance from the index of the one before it, which mostly encodes in one byte.
+    entries: Vec<(i32, T)>,
+    last_index: u32,
+    /// The length after the last compaction.
+    compacted_length: usize,
+}
 
 impl<T: Copy + Default + PartialEq + AddAssign> SparseVector<T> {
     pub(crate) fn from_dense(values: impl IntoIterator<Item = T>) -> Self {
         Self::from_entries((0..).zip(values))
     }
 
-    /// `entries` are in ascending order of index.
     pub(crate) fn from_entries(entries: impl Iterator<Item = (u32, T)>) -> Self {
-        let (entries, mut previous) = (entries.filter(|&(_, value)| value != T::default()), 0);
-        Self(entries.map(|(index, value)| (index - std::mem::replace(&mut previous, index), value)).collect())
+        let mut vector = Self::default();
+        vector.append_entries(entries);
+        Self { compacted_length: vector.entries.len(), ..vector }
     }
 
+    /// Returns the addends. An index may repeat.
     pub(crate) fn iter(&self) -> impl Iterator<Item = (u32, T)> {
-        self.0.iter().scan(0, |index, &(distance, value)| {
-            *index += distance;
+        self.entries.iter().scan(0_u32, |index, &(distance, value)| {
+            *index = index.wrapping_add_signed(distance);
             Some((*index, value))
         })
     }
 
+    /// Returns the sum of each index, for at least `length` indexes.
     pub(crate) fn to_dense(&self, length: usize) -> Vec<T> {
         let mut values = vec![T::default(); length];
-        self.iter().for_each(|(index, value)| values[index as usize] = value);
+        for (index, value) in self.iter() {
+            if values.len() <= index as usize {
+                values.resize(index as usize + 1, T::default());
+            }
+            values[index as usize] += value;
+        }
         values
     }
 
-    /// Adds `entries`, which are in ascending order of index.
     pub(crate) fn add_entries(&mut self, entries: impl Iterator<Item = (u32, T)>) {
-        let pairs = self.iter().merge_join_by(entries, |own, other| own.0.cmp(&other.0));
-        let add_values = |(index, mut sum): (u32, T), (_, value)| {
-            sum += value;
-            (index, sum)
-        };
-        *self = Self::from_entries(pairs.map(|pair| EitherOrBoth::reduce(pair, add_values)));
+        self.append_entries(entries);
+        if self.entries.len() > MIN_COMPACTED_LENGTH.max(4 * self.compacted_length) {
+            *self = Self::from_dense(self.to_dense(0));
+        }
+    }
+
+    fn append_entries(&mut self, entries: impl Iterator<Item = (u32, T)>) {
+        let entries = entries.filter(|&(_, value)| value != T::default());
+        let last_index = &mut self.last_index;
+        self.entries.extend(
+            entries.map(|(index, value)| (index.wrapping_sub(std::mem::replace(last_index, index)) as i32, value)),
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sums_survive_compaction() {
+        let mut vector = SparseVector::default();
+        (0..MIN_COMPACTED_LENGTH).for_each(|_| vector.add_entries([(7, 2_i64), (1, -1), (3, 0)].into_iter()));
+        assert!(vector.entries.len() <= MIN_COMPACTED_LENGTH);
+        assert_eq!(vector.to_dense(2), [0, -1, 0, 0, 0, 0, 0, 2].map(|value| value * MIN_COMPACTED_LENGTH as i64));
     }
 }

@@ -1190,3 +1190,20 @@ fn sender_that_leaves_a_failing_region_had_no_violation() {
         assert_findings([&base, &base.replace_text("c,east", "c,north")], "survives region", &[], &["assertion"]);
     assert_eq!(report["assertions"][0]["preexisting_count"], 0);
 }
+
+#[test]
+fn change_that_divides_a_demand_otherwise_reports_the_difference_of_the_versions() {
+    let whole = create_star("10.0.0.0/24,near 10.0.0.0/25,near").set_demands("source,10.0.0.0/24,100");
+    let whole = whole.add_rule("deny prefix in [10.0.0.0/25]").replace_text("/25,near", "/25,other");
+    for (origin, moved_mbps) in [("near", 0.0), ("far", 50.0)] {
+        let divided = whole.add_destinations(&format!("10.0.0.128/25,{origin}"));
+        for (versions, [dropped_mbps, delivered_mbps]) in
+            [([&whole, &divided], [50.0, 0.0]), ([&divided, &whole], [0.0, 50.0])]
+        {
+            let traffic =
+                &assert_findings(versions, "", &["--allow-loss", "--allow=diversion"], &[])["diff"]["traffic"];
+            let rates = ["newly_dropped_mbps", "newly_delivered_mbps", "moved_mbps"].map(|name| &traffic[name]);
+            assert_eq!(json!(rates), json!([dropped_mbps, delivered_mbps, moved_mbps]));
+        }
+    }
+}

@@ -7,8 +7,8 @@ use super::measure::{
 use super::selection::SelectionIndex;
 use super::transit::Avoidance;
 use super::{Assertion, Assertions, Rule};
+use crate::failures::list_missing_groups;
 use crate::forwarding::Owners;
-use crate::sweep::list_missing_groups;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{ArcId, DEMANDS_FILE, Network, RouterId};
@@ -87,8 +87,12 @@ struct Binder<'a> {
 
 impl Checks {
     /// A router selector also matches the routers that it matches in `base`.
-    pub(crate) fn new(assertions: &Assertions, table: &RouterTable, base: Option<&RouterTable>) -> Self {
-        let mut binder = Binder::bind_assertions(assertions, table, base);
+    pub(crate) fn new(
+        assertions: &Assertions,
+        (table, base): (&RouterTable, Option<&RouterTable>),
+        tree: Arc<PrefixTree>,
+    ) -> Self {
+        let mut binder = Binder::bind_assertions(assertions, table, base, tree);
         let index = binder.add_sum(DELAY_COLUMN);
         let mut checks = binder.checks;
         let has_delays = matches!(&checks.measures[index].0, Measure::Sum(costs) if costs.iter().any(|cost| (1..UNKNOWN_SUM).contains(cost)));
@@ -113,9 +117,14 @@ impl Checks {
 }
 
 impl<'a> Binder<'a> {
-    fn bind_assertions(assertions: &'a Assertions, table: &'a RouterTable, base: Option<&'a RouterTable>) -> Self {
+    fn bind_assertions(
+        assertions: &'a Assertions,
+        table: &'a RouterTable,
+        base: Option<&'a RouterTable>,
+        tree: Arc<PrefixTree>,
+    ) -> Self {
         let network = table.network;
-        let tree = PrefixTree::new(network.prefixes());
+
         let (triggers, relation_error) = read_valley_triggers(network);
         let (
             owners,
@@ -163,7 +172,7 @@ impl<'a> Binder<'a> {
 
 impl Assertions {
     pub(super) fn list_bindings(&self, table: &RouterTable) -> Vec<Binding> {
-        Binder::bind_assertions(self, table, None).checks.bindings
+        Binder::bind_assertions(self, table, None, PrefixTree::new(table.network.prefixes()).into()).checks.bindings
     }
 
     /// Only `avoid` asks where else the packets of a destination could end.

@@ -18,7 +18,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 /// The assertions and the gate's test for leaks, bound to one state of the network.
 pub(crate) struct Checks {
-    pub(crate) tree: PrefixTree,
+    pub(crate) tree: Arc<PrefixTree>,
     pub(crate) owners: Arc<Owners>,
     /// The only part of the policy on which the checks depend.
     pub(crate) column_types: ColumnTypes,

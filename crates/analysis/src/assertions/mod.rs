@@ -4,7 +4,7 @@ mod alternatives;
 mod bind;
 mod check;
 mod difference;
-mod failures;
+
 mod fallback;
 mod lanes;
 mod measure;
@@ -13,6 +13,7 @@ mod parse;
 mod results;
 mod screen;
 mod selection;
+mod sweeps;
 mod transit;
 mod utilization;
 

@@ -60,6 +60,10 @@ impl AssertionOutputs {
         Self { name_findings: name_findings.collect(), ..Self::default() }
     }
 
+    pub(crate) fn omit_name_findings(&mut self) {
+        self.name_findings = Vec::new();
+    }
+
     pub(crate) fn has_violations(&self) -> bool {
         !self.counters.is_empty()
     }

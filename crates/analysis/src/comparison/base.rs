@@ -34,6 +34,10 @@ impl Base {
         Self { simulation, sides: Arc::new(Cache::new(CACHE_ENTRY_COUNT)), ancestors: Arc::default() }
     }
 
+    pub fn simulation(&self) -> &Simulation {
+        &self.simulation
+    }
+
     /// Returns the base of `simulation`. It keeps the cached results that still hold.
     pub fn derive(&self, simulation: Simulation) -> Self {
         Self { ancestors: Arc::new(self.list_ancestors().into()), ..Self::new(simulation) }

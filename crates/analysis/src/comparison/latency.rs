@@ -4,26 +4,14 @@ use crate::assertions::UNKNOWN_SUM;
 use crate::{LatencyBucket, LatencyChange, LatencyIncrease};
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::{Network, RouterId, to_mbps};
-use metaroute_selector::REGION_COLUMN;
+use metaroute_network::{RouterId, to_mbps};
+
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// The lowest change of each bucket but the first, in microseconds. A change of 0 is never counted.
 const BUCKET_STARTS: [i64; 9] = [-99_999, -9_999, -999, -99, 1, 100, 1_000, 10_000, 100_000];
 const REGION_PAIR_LIMIT: usize = 5;
-
-pub(super) fn get_region(network: &Network, router: RouterId) -> &str {
-    network.get_router_attribute(router, REGION_COLUMN).unwrap_or(network.get_router_name(router))
-}
-
-/// Returns, for each router, the lowest router of its region.
-pub(super) fn list_region_ids(network: &Network) -> Vec<RouterId> {
-    let mut ids = foldhash::HashMap::default();
-    (0..network.router_count() as RouterId)
-        .map(|router| *ids.entry(get_region(network, router)).or_insert(router))
-        .collect()
-}
 
 /// Changes of delay, each with a weight.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,14 +1,18 @@
 //! The comparison on which the gate rests: what a change makes worse in one state of the network.
 
 mod base;
+mod context;
+mod counts;
 mod group;
+mod heads;
 mod latency;
 mod moved_demands;
 mod output;
 mod overloads;
-mod paths;
+
 mod reassignment;
 
+mod redivision;
 mod side;
 mod side_checks;
 mod side_traffic;
@@ -17,10 +21,11 @@ mod traffic;
 use crate::assertions::AssertionOutputs;
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, count_changes};
 use crate::error::{AnalysisError, Result};
-use crate::gate::{Exemptions, count_rejected_originations, judge_inventory};
+use crate::gate::{Exemptions, judge_inventory, list_unused_originations};
 use crate::sweep::check_survival;
 use crate::{Assertions, LinkLoad, Overrides};
 pub use base::Base;
+use context::PathComparison;
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
@@ -28,11 +33,10 @@ use metaroute_policy::poll_cancellation;
 use metaroute_selector::RouterTable;
 use metaroute_selector::find_covering_destinations;
 pub use output::{Comparison, ComparisonOutput};
-use paths::PathComparison;
+use redivision::RedividedDemands;
 use side::Side;
 use std::sync::Arc;
 use traffic::TrafficOutput;
-pub(crate) use traffic::UTILIZATION_TOLERANCE;
 
 /// Judges the destinations that `changed` holds, and the removed ones that `base` holds.
 ///
@@ -55,7 +59,7 @@ pub fn compare_simulations(
     };
 
     output.exemptions = exemptions.to_sender_exemptions();
-    output.utilization_limits = assertions.list_utilization_limits(&table, base_table.as_ref());
+
     Ok(output)
 }
 
@@ -68,14 +72,10 @@ fn check_without_base(
     let side = Side::new(simulation, assertions, None, &[], progress);
     let mut output = ComparisonOutput { traffic: TrafficOutput::from_side(&side), ..Default::default() };
     if !assertions.is_empty() {
-        output.counts.violations = AssertionOutputs::new(assertions, side.classes.network(), &side.state.checks, None);
+        output.utilization_limits = assertions.list_utilization_limits(&side.index.checks);
+        output.counts.violations = AssertionOutputs::new(assertions, side.classes.network(), &side.index.checks, None);
         output.counts.violations.merge(side.count_violations(exemptions));
-        output.counts.violations.merge(check_survival(
-            &[(simulation, &side.state.checks)],
-            assertions,
-            exemptions,
-            progress,
-        )?);
+        output.counts.violations.merge(check_survival(&[(simulation, &side.index)], assertions, exemptions, progress)?);
     }
     Ok(output)
 }
@@ -93,15 +93,17 @@ fn compare_with_base(
     poll_cancellation();
     old.load_summaries(prefixes.iter().filter_map(|prefix| prefix.destinations[OLD]));
     let comparison = PathComparison::new(&pair, [&old, &new], exemptions);
-    let (mut counts, demand_changes) = comparison.compare_prefixes(&prefixes);
-    counts.violations.merge(AssertionOutputs::new(assertions, network, &new.state.checks, Some(&old.state.checks)));
-    let versions = [(changed, &new.state.checks), (&base.simulation, &old.state.checks)];
+    let (mut counts, demand_changes) = group::compare_prefixes(&comparison, &prefixes);
+    let redivided = RedividedDemands::new([&old, &new], &comparison.redivided_targets);
+    counts.violations.merge(AssertionOutputs::new(assertions, network, &new.index.checks, Some(&old.index.checks)));
+    let versions = [(changed, &new.index), (&base.simulation, &old.index)];
     counts.violations.merge(check_survival(&versions, assertions, exemptions, progress)?);
     Ok(ComparisonOutput {
         diff: Some(count_changes(&pair, [&old.classes, &new.classes], &prefixes)),
         counts,
-        rejected_originations: count_rejected_originations(&pair, &prefixes),
-        traffic: TrafficOutput::from_changes(&pair, [&old, &new], demand_changes),
+        utilization_limits: assertions.list_utilization_limits(&new.index.checks),
+        unused_originations: list_unused_originations(&pair, &prefixes),
+        traffic: TrafficOutput::from_changes(&pair, [&old, &new], demand_changes, redivided),
         traffic_of_base_demands: TrafficOutput::from_base_demands(&pair, [&old, &new]),
         has_delays: comparison.delay_index.is_some(),
         removes_demands: old.has_traffic() && !new.has_traffic(),

@@ -1,8 +1,7 @@
 //! The demands whose paths a change alters.
 
-use super::side::Side;
 use crate::MovedDemand;
-use crate::diff::{CauseFinder, NEW, SimulationPair};
+use crate::diff::{CauseFinder, ChangeTrace, ChangeTracer};
 use foldhash::HashMap;
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -13,9 +12,9 @@ use std::cmp::Reverse;
 
 /// The most demands that are reported for one link.
 const DEMAND_LIMIT: usize = 3;
-/// A slice cannot know which links will be reported. It explains this many moves, those with the largest share of
+/// A slice cannot know which links will be reported. It traces this many moves, those with the largest share of
 /// their link's capacity. Any division into slices keeps the same ones.
-const EXPLAINED_MOVE_LIMIT: usize = 384;
+const TRACED_MOVE_LIMIT: usize = 384;
 
 /// A demand that has moved. The largest is the lowest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +26,12 @@ pub(super) struct Move {
     pub(super) prefix: IpNet,
     /// The router at which the new path leaves the old one, before the link.
     pub(super) diverting_router: RouterId,
+}
+
+impl Move {
+    fn get_cause_key(&self) -> (IpNet, RouterId) {
+        (self.prefix, self.diverting_router)
+    }
 }
 
 /// For each arc: the largest demands that have moved onto it, in order.
@@ -51,46 +56,63 @@ impl LargestMoves {
         other.into_moves().for_each(|(arc, added)| self.add_move(arc, added));
     }
 
-    pub(super) fn explain_moves(self, pair: &SimulationPair, sides: [&Side; 2]) -> ExplainedMoves {
-        let capacities = sides[NEW].load_capacities();
+    /// `capacities` is by arc.
+    pub(super) fn trace_moves(self, tracer: &ChangeTracer, capacities: &[Option<Rate>]) -> TracedMoves {
         let ranks = self.into_moves().filter_map(|(arc, demand)| {
             let share = demand.rate.0 as f64 / capacities[arc as usize]?.max(1) as f64;
             Some((Reverse(share.to_bits()), demand, arc))
         });
-        let (mut finder, mut causes) = (CauseFinder::new(pair, sides.map(|side| &side.classes)), HashMap::default());
-        let moves = ranks.k_smallest(EXPLAINED_MOVE_LIMIT).map(|rank| {
-            let Move { prefix, diverting_router, .. } = rank.1;
-            let find_cause = || finder.explain_diversion(prefix, diverting_router);
-            (rank, causes.entry((prefix, diverting_router)).or_insert_with(find_cause).clone())
-        });
-        ExplainedMoves(moves.collect())
+        let ranks = ranks.k_smallest(TRACED_MOVE_LIMIT).collect_vec();
+        let keys = ranks.iter().map(|(_, demand, _)| demand.get_cause_key()).unique();
+        let traces = keys.filter_map(|key| Some((key, tracer.trace_packets(key.0, key.1)?))).collect();
+        TracedMoves { ranks, traces, causes: HashMap::default() }
     }
 }
 
 /// The bits of a move's share of its link's capacity, which order like the share, then the move and the arc.
 type MoveRank = (Reverse<u64>, Move, ArcId);
 
-/// Moves with their causes, in order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct ExplainedMoves(Vec<(MoveRank, String)>);
+pub(super) struct TracedMoves {
+    /// In order.
+    ranks: Vec<MoveRank>,
+    /// By [`Move::get_cause_key`], like `causes`.
+    traces: HashMap<(IpNet, RouterId), ChangeTrace>,
+    causes: HashMap<(IpNet, RouterId), String>,
+}
 
-impl ExplainedMoves {
+impl TracedMoves {
     pub(super) fn merge(&mut self, other: Self) {
+        if other.ranks.is_empty() {
+            return;
+        }
         let mut counts = HashMap::<ArcId, usize>::default();
-        let moves = std::mem::take(&mut self.0)
-            .into_iter()
-            .merge(other.0)
-            .filter(|&((.., arc), _)| *counts.entry(arc).and_modify(|count| *count += 1).or_insert(1) <= DEMAND_LIMIT);
-        self.0 = moves.take(EXPLAINED_MOVE_LIMIT).collect();
+        let ranks = std::mem::take(&mut self.ranks).into_iter().merge(other.ranks);
+        let ranks =
+            ranks.filter(|&(.., arc)| *counts.entry(arc).and_modify(|count| *count += 1).or_insert(1) <= DEMAND_LIMIT);
+        self.ranks = ranks.take(TRACED_MOVE_LIMIT).collect();
+        self.traces.extend(other.traces);
+    }
+
+    pub(super) fn is_unexplained(&self) -> bool {
+        !self.ranks.is_empty() && self.causes.is_empty()
+    }
+
+    /// Keeps the moves onto `arcs`, and finds their causes.
+    pub(super) fn explain_moves(&mut self, arcs: &[ArcId], finder: &mut CauseFinder) {
+        self.ranks.retain(|(.., arc)| arcs.contains(arc));
+        for key in self.ranks.iter().map(|(_, demand, _)| demand.get_cause_key()) {
+            self.causes.entry(key).or_insert_with(|| finder.explain_trace(self.traces.get(&key), key.1));
+        }
     }
 
     pub(super) fn list_demands(&self, network: &Network, arc: ArcId) -> Vec<MovedDemand> {
-        let moves = self.0.iter().filter(|((.., other), _)| *other == arc).filter_map(|((_, demand, _), cause)| {
+        let moves = self.ranks.iter().filter(|(.., other)| *other == arc).filter_map(|(_, demand, _)| {
             Some(MovedDemand {
                 router: network.get_router_name(demand.router).to_owned(),
                 destination: format_target(network.demands()?.targets()[demand.target_index as usize]),
                 mbps: to_mbps(demand.rate.0),
-                cause: cause.clone(),
+                cause: self.causes.get(&demand.get_cause_key())?.clone(),
             })
         });
         moves.collect()

@@ -1,15 +1,17 @@
 //! The mergeable result of a comparison, and its conversion to findings.
 
+use super::counts::PathCounts;
 use super::overloads::LinkJudge;
-use super::paths::PathCounts;
 use super::reassignment::Reassignment;
 use super::traffic::{TrafficComparison, TrafficOutput};
 use crate::assertions::{Checks, UtilizationLimit, describe_failure};
-use crate::diff::DiffOutput;
-use crate::gate::{SenderExemptions, StateFinding, Subject, format_count};
-use crate::route_counter::RouteCounter;
+use crate::diff::{CauseFinder, DiffOutput, NEW};
+use crate::gate::{SenderExemptions, StateFinding, Subject, count_rejected_originations, format_count};
+use crate::replay::PathEvaluator;
+use crate::route_counter::{RouteCounter, format_pairs};
 use crate::{AssertionResult, Assertions, Diff, FindingKind, LinkLoad, Overloads, RouteCount, Traffic};
-use metaroute_network::Network;
+use metaroute_engine::Model;
+use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
 /// The comparison of some slices.
@@ -17,6 +19,8 @@ use serde::{Deserialize, Serialize};
 pub struct ComparisonOutput {
     pub(super) diff: Option<DiffOutput>,
     pub(super) counts: PathCounts,
+    /// The added originations that no neighbor selects, and those of them that are known to be prohibited everywhere.
+    pub(super) unused_originations: Vec<(DestinationId, RouterId)>,
     pub(super) rejected_originations: RouteCounter,
     /// Both versions under the demands of the changed network.
     pub(super) traffic: Option<TrafficOutput>,
@@ -51,18 +55,42 @@ pub struct Comparison {
     pub(crate) findings: Vec<StateFinding>,
 }
 
-pub(super) fn format_pairs(count: u64) -> String {
-    format_count(count, "(prefix, router) pair")
-}
-
 impl ComparisonOutput {
-    /// Keeps only the totals of the diff, whose details grow with the network.
+    /// Keeps only the totals of the diff, whose details grow with the network and need an explanation.
     pub(crate) fn discard_diff_details(&mut self) {
         self.diff = self.diff.take().map(DiffOutput::into_totals);
+        self.traffic.iter_mut().for_each(|traffic| traffic.moves = Default::default());
+        self.unused_originations.clear();
     }
 
-    pub(crate) fn omit_capacities(&mut self) {
+    /// Removes the large parts that are equal in all slices. A merge takes them from any output that has them.
+    pub(crate) fn omit_repeated_parts(&mut self) {
         self.traffic.iter_mut().chain(&mut self.traffic_of_base_demands).for_each(TrafficOutput::omit_capacities);
+        self.counts.violations.omit_name_findings();
+        self.utilization_limits.clear();
+    }
+
+    pub(crate) fn needs_explanation(&self) -> bool {
+        self.diff.as_ref().is_some_and(DiffOutput::has_unexplained_samples)
+            || self.traffic.as_ref().is_some_and(|traffic| traffic.moves.is_unexplained())
+            || !self.unused_originations.is_empty()
+    }
+
+    /// Finds the causes of the changes of this merged output. `models` has the base, then the change.
+    pub fn explain_changes(&mut self, models: [&Model; 2]) {
+        if self.needs_explanation() {
+            self.find_causes(CauseFinder::new(models.map(|model| PathEvaluator::new(model).into())));
+        }
+    }
+
+    pub(crate) fn find_causes(&mut self, mut finder: CauseFinder) {
+        self.diff.iter_mut().for_each(|diff| diff.explain_samples(&mut finder));
+        self.traffic.iter_mut().for_each(|traffic| traffic.explain_moves(&mut finder));
+        count_rejected_originations(
+            finder.get_evaluator(NEW),
+            self.unused_originations.drain(..),
+            &mut self.rejected_originations,
+        );
     }
 
     /// Adds the output of another slice of the same state.
@@ -76,14 +104,17 @@ impl ComparisonOutput {
         ];
         matrices.into_iter().flatten().for_each(|(traffic, other)| traffic.merge(other));
         self.counts.merge(other.counts);
-        self.rejected_originations.merge(other.rejected_originations);
+        self.unused_originations.extend(other.unused_originations);
+        if self.utilization_limits.is_empty() {
+            self.utilization_limits = other.utilization_limits;
+        }
     }
 
     pub(crate) fn list_link_loads(&self, network: &Network) -> Vec<LinkLoad> {
         self.traffic.as_ref().map(|output| output.finish(network).list_links()).unwrap_or_default()
     }
 
-    /// Ranks the merged output. `network` is the changed inventory, with or without events.
+    /// Ranks the merged output, which has causes only after [`Self::explain_changes`]. `network` is the changed inventory, with or without events.
     pub fn finish(self, assertions: &Assertions, network: &Network) -> Comparison {
         let PathCounts {
             mut violations,

@@ -2,10 +2,10 @@
 //!
 //! They are a diversion only if their prefixes fill a block, which only the merged output of all slices can tell.
 
-use super::output::format_pairs;
 use crate::RouteCount;
 use crate::gate::{FindingCounter, qualify_state};
 use crate::route_counter::RouteCounter;
+use crate::route_counter::format_pairs;
 use ipnet::IpNet;
 use metaroute_selector::PrefixTree;
 use serde::{Deserialize, Serialize};

@@ -1,20 +1,18 @@
 //! One side of a comparison: a simulation with its packet classes, its checks and their cached results.
 
-use super::group::list_heads;
-use super::latency::list_region_ids;
+use super::heads::list_heads;
 use crate::Assertions;
-use crate::assertions::CheckDifference;
-use crate::assertions::{Checks, Margins, Violation};
+use crate::assertions::{CheckDifference, Checks, Margins, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
 use crate::forwarding::{PacketClassId, PacketClasses, PathForest, Zones};
 use crate::groups::Groups;
-use crate::traffic::{DemandIndex, Loads};
+use crate::index::NetworkIndex;
+use crate::traffic::Loads;
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use metaroute_engine::{Model, Progress, Simulation};
-use metaroute_network::{ArcId, DestinationId, Rate, RouterId};
+use metaroute_engine::{Progress, Simulation};
+use metaroute_network::{DestinationId, RouterId};
 use metaroute_policy::poll_cancellation;
-use metaroute_selector::{ColumnTypes, RouterTable};
 use rayon::prelude::*;
 use std::sync::{Arc, OnceLock};
 
@@ -41,25 +39,8 @@ impl ClassSummary {
     }
 }
 
-/// What depends on the network and the assertions, and not on the policy.
-pub(super) struct BoundState {
-    pub(super) checks: Arc<Checks>,
-    pub(super) region_ids: Vec<RouterId>,
-    pub(super) demand_index: Option<DemandIndex>,
-    capacities: OnceLock<Arc<[Option<Rate>]>>,
-}
-
-impl BoundState {
-    fn new(assertions: &Assertions, model: &Model, base: Option<&Model>) -> Self {
-        let (network, base) = (model.network(), base.map(RouterTable::new));
-        let checks = Arc::new(Checks::new(assertions, &RouterTable::new(model), base.as_ref()));
-        let demand_index = DemandIndex::new(network, network, &checks.tree);
-        Self { checks, region_ids: list_region_ids(network), demand_index, capacities: OnceLock::new() }
-    }
-}
-
 pub(super) struct Side {
-    pub(super) state: Arc<BoundState>,
+    pub(super) index: Arc<NetworkIndex>,
     pub(super) classes: PacketClasses,
     pub(super) all_routers: Vec<RouterId>,
     /// By packet class, computed on first use.
@@ -76,14 +57,19 @@ impl Side {
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
-        let state =
-            BoundState::new(assertions, simulation.model(), base.map(|base| &**base.classes.simulations[0].model()));
-        Self::from_state(simulation, Arc::new(state), base, extra_destinations, progress)
+        let base_model = base.map(|base| &**base.classes.simulations[0].model());
+        Self::from_index(
+            simulation,
+            NetworkIndex::load(assertions, simulation.model(), base_model),
+            base,
+            extra_destinations,
+            progress,
+        )
     }
 
     /// Returns the side of `simulation`, which has another policy on the same network and destinations.
     pub(super) fn apply_policy(&self, simulation: &Simulation, progress: &Progress) -> Self {
-        Self::from_state(simulation, self.state.clone(), Some(self), &[], progress)
+        Self::from_index(simulation, self.index.clone(), Some(self), &[], progress)
     }
 
     /// Returns the result of [`Self::new`] with no base, and with the summaries of this side that still hold. The
@@ -95,22 +81,17 @@ impl Side {
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
-        let network = simulation.model().network();
-        let has_same_types = self.state.checks.column_types == ColumnTypes::new(simulation.model().policy());
-        let state = match has_same_types && network.shares_state_with(self.classes.network()) {
-            true => self.state.clone(),
-            false => Arc::new(BoundState::new(assertions, simulation.model(), None)),
-        };
-        let side = Self::from_state(simulation, state, Some(self), extra_destinations, progress);
-        if network.has_same_topology(self.classes.network()) {
+        let index = NetworkIndex::load(assertions, simulation.model(), None);
+        let side = Self::from_index(simulation, index, Some(self), extra_destinations, progress);
+        if side.classes.network().has_same_topology(self.classes.network()) {
             side.inherit_summaries(self);
         }
         side
     }
 
-    fn from_state(
+    fn from_index(
         simulation: &Simulation,
-        state: Arc<BoundState>,
+        index: Arc<NetworkIndex>,
         base: Option<&Self>,
         extra_destinations: &[DestinationId],
         progress: &Progress,
@@ -119,26 +100,18 @@ impl Side {
         let destinations = simulation.classes().iter().flatten().chain(extra_destinations).copied();
         let previous = base.and_then(|base| base.classes.simulations.get(1));
         let simulations =
-            PacketClasses::add_covering_simulation(simulation, &state.checks.tree, destinations, previous, progress);
+            PacketClasses::add_covering_simulation(simulation, &index.checks.tree, destinations, previous, progress);
         let all_routers = (0..network.router_count() as RouterId).collect_vec();
         let live_count = all_routers.iter().filter(|&&router| network.is_router_live(router)).count() as u64;
-        let classes = PacketClasses::new(simulations, &state.checks.tree, &state.checks.owners, |table| {
+        let classes = PacketClasses::new(simulations, &index.checks.tree, &index.checks.owners, |table| {
             table.routed_count() < live_count
         });
         let summaries = std::iter::repeat_with(OnceLock::new).take(classes.len()).collect();
-        Self { state, classes, all_routers, summaries, traffic: OnceLock::new() }
-    }
-
-    /// Returns the capacity of each arc.
-    pub(super) fn load_capacities(&self) -> &Arc<[Option<Rate>]> {
-        let network = self.classes.network();
-        self.state
-            .capacities
-            .get_or_init(|| (0..network.arc_count() as ArcId).map(|arc| network.get_capacity(arc)).collect())
+        Self { index, classes, all_routers, summaries, traffic: OnceLock::new() }
     }
 
     pub(super) fn is_checked(&self, check_index: usize, destination: DestinationId) -> bool {
-        self.state.checks.applies_to(check_index, destination)
+        self.index.checks.applies_to(check_index, destination)
     }
 
     fn get_class(&self, destination: DestinationId) -> PacketClassId {
@@ -160,7 +133,7 @@ impl Side {
     pub(super) fn select_class_checks(&self, destination: DestinationId) -> FixedBitSet {
         let classes = self.classes.simulations[0].classes();
         let members = classes.get_class(destination).map_or(&[][..], |id| classes.get_destinations(id));
-        self.state.checks.select_checks(members.iter().copied())
+        self.index.checks.select_checks(members.iter().copied())
     }
 
     fn summarize_routers(
@@ -172,7 +145,7 @@ impl Side {
         let selected = self.select_class_checks(destination);
         let forwarding = self.classes.get_forwarding(Some(self.get_class(destination)), true);
         forest.load_paths(&forwarding, routers);
-        let results = self.state.checks.find_violations(&forwarding, forest, routers, |index| selected.contains(index));
+        let results = self.index.checks.find_violations(&forwarding, forest, routers, |index| selected.contains(index));
         let summaries = results.violations.into_iter().filter_map(|(check_index, violations)| {
             Some(ViolationSummary { check_index, count: violations.len(), worst: *violations.iter().min()? })
         });
@@ -204,7 +177,7 @@ impl Side {
     fn inherit_summaries(&self, old: &Self) {
         let (network, pair) =
             (self.classes.network(), SimulationPair::new(&old.classes.simulations[0], &self.classes.simulations[0]));
-        let Some(difference) = CheckDifference::new(&pair, [&old.state.checks, &self.state.checks]) else {
+        let Some(difference) = CheckDifference::new(&pair, [&old.index.checks, &self.index.checks]) else {
             return;
         };
         let create_buffers = || (PathForest::new(network), Zones::new(network));
@@ -231,7 +204,7 @@ impl Side {
         let summary = old.summaries[old.classes.get_class(sides[OLD].1)? as usize].get()?;
         let [old_checks, checks] = sides.map(|(side, destination)| side.select_class_checks(destination));
         if !checks.is_subset(&old_checks)
-            || (difference.has_other_topology && summary.reads_topology(&self.state.checks))
+            || (difference.has_other_topology && summary.reads_topology(&self.index.checks))
         {
             return None;
         }

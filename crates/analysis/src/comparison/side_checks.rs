@@ -2,7 +2,7 @@
 
 use super::side::{ClassSummary, Side, ViolationSummary};
 use crate::assertions::{AssertionOutputs, Checks, LaneChecker};
-use crate::forwarding::{ArcIndex, Forwarding};
+use crate::forwarding::Forwarding;
 use crate::gate::Exemptions;
 use crate::path::list_names;
 use fixedbitset::FixedBitSet;
@@ -30,7 +30,7 @@ struct CheckedBlock<'a> {
 impl Side {
     /// Counts every violation as new, for a simulation that has no base.
     pub(super) fn count_violations(&self, exemptions: &Exemptions) -> AssertionOutputs {
-        let (network, checks, groups) = (self.classes.network(), &self.state.checks, self.group_destinations());
+        let (network, checks, groups) = (self.classes.network(), &self.index.checks, self.group_destinations());
         let select_checks = |group: &[DestinationId]| {
             let mut selected = checks.select_checks(group.iter().copied());
             selected.remove(Checks::LEAK_INDEX);
@@ -99,7 +99,7 @@ impl Side {
         select_checks: impl Fn(&[DestinationId]) -> FixedBitSet + Sync,
         check_block: impl Fn(&mut LaneChecker, &CheckedBlock, &mut T) + Sync,
     ) -> std::vec::IntoIter<T> {
-        let (checks, arcs) = (&self.state.checks, ArcIndex::new(self.classes.network()));
+        let (checks, arcs) = (&self.index.checks, self.index.load_arcs());
         // The classes of a simulation are in the order of their origins.
         groups.sort_by_key(|group| self.classes.simulations[0].get_class(group[0]));
         let idle_states = Mutex::new(Vec::new());
@@ -108,7 +108,7 @@ impl Side {
             poll_cancellation();
             let idle_state = lock_states().pop();
             let (mut checker, mut output) =
-                idle_state.unwrap_or_else(|| (LaneChecker::new(checks, &arcs), T::default()));
+                idle_state.unwrap_or_else(|| (LaneChecker::new(checks, arcs), T::default()));
             let mut selected_lanes = vec![0; checks.items.len()];
             let selections = groups.iter().zip(0..).map(|(group, lane)| (select_checks(group), 1 << lane));
             let selections = selections.coalesce(|left, right| {

@@ -12,16 +12,16 @@ use std::sync::Arc;
 impl Side {
     /// Returns whether the flows of this side are those of `base`, corrected on the paths that differ.
     pub(super) fn has_comparable_flows(&self, base: &Self) -> bool {
-        Arc::ptr_eq(&self.state, &base.state) && self.state.demand_index.is_some()
+        Arc::ptr_eq(&self.index, &base.index) && self.index.demands.is_some()
     }
 
     pub(super) fn has_traffic(&self) -> bool {
-        self.state.demand_index.as_ref().is_some_and(|index| index.total_rate > 0)
+        self.index.demands.as_ref().is_some_and(|index| index.total_rate > 0)
     }
 
     /// Returns the loads of this side's routes under the demands of `source`, if that has any.
     pub(super) fn route_demands(&self, source: &Network) -> Option<Loads> {
-        let index = DemandIndex::new(source, self.classes.network(), &self.state.checks.tree)?;
+        let index = DemandIndex::new(source, self.classes.network(), &self.index.checks.tree)?;
         Some(self.compute_loads(&index))
     }
 
@@ -29,7 +29,7 @@ impl Side {
     pub(super) fn load_traffic(&self) -> Option<&Loads> {
         self.traffic.get().or_else(|| {
             // A rayon call inside `get_or_init` could run another job that waits for the same value.
-            let loads = self.compute_loads(self.state.demand_index.as_ref()?);
+            let loads = self.compute_loads(self.index.demands.as_ref()?);
             Some(self.traffic.get_or_init(|| loads))
         })
     }

@@ -1,10 +1,12 @@
 //! Compares the link loads of two sides.
 
-use super::moved_demands::{ExplainedMoves, LargestMoves};
+use super::counts::{DemandChanges, RateChanges};
+use super::moved_demands::TracedMoves;
+use super::redivision::RedividedDemands;
 use super::side::Side;
 use crate::assertions::ROUNDING_MARGIN;
-use crate::diff::{NEW, OLD, SimulationPair};
-use crate::traffic::{Flows, LinkStates, Loads, has_same_demands};
+use crate::diff::{CauseFinder, ChangeTracer, NEW, OLD, SimulationPair};
+use crate::traffic::{LinkStates, Loads, UTILIZATION_TOLERANCE, has_same_demands};
 use crate::{LinkLoad, Traffic, TrafficChange, UtilizationIncrease};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
@@ -12,42 +14,6 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 const LINK_LIMIT: usize = 5;
-/// A smaller difference of utilizations is an error of rounding, such as that of a division among parallel links.
-pub(crate) const UTILIZATION_TOLERANCE: f64 = 1e-7;
-
-/// The sums of the demands by what a change does to them.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct RateChanges {
-    pub(super) moved: Rate,
-    pub(super) newly_dropped: Rate,
-    pub(super) newly_delivered: Rate,
-}
-
-impl RateChanges {
-    fn merge(&mut self, other: Self) {
-        self.moved += other.moved;
-        self.newly_dropped += other.newly_dropped;
-        self.newly_delivered += other.newly_delivered;
-    }
-}
-
-/// What the comparison of paths finds about the demands.
-#[derive(Default)]
-pub(super) struct DemandChanges {
-    pub(super) rates: RateChanges,
-    pub(super) largest_moves: LargestMoves,
-    /// The new flows minus the old ones, if [`Side::has_comparable_flows`].
-    pub(super) flows: Flows,
-}
-
-impl DemandChanges {
-    pub(super) fn merge(&mut self, other: Self) {
-        self.rates.merge(other.rates);
-        self.largest_moves.merge(other.largest_moves);
-        self.flows.merge(other.flows);
-    }
-}
-
 /// The loads of one side, with the capacity of each arc.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct SideLoads {
@@ -80,12 +46,12 @@ impl SideLoads {
     /// Converts `loads` of the base `old` to the arc ids of the changed network. Removed arcs follow those.
     fn from_base(pair: &SimulationPair, old: &Side, loads: &Loads) -> Self {
         if pair.has_same_ids {
-            return Self { loads: loads.clone(), capacities: old.load_capacities().clone() };
+            return Self { loads: loads.clone(), capacities: old.index.load_capacities().clone() };
         }
         let [old_arcs, arcs] = pair.networks.map(|network| 0..network.arc_count() as ArcId);
         let removed_arcs = old_arcs.filter(|&arc| pair.match_link(OLD, arc).is_none());
         let old_arcs = arcs.map(|arc| pair.match_link(NEW, arc)).chain(removed_arcs.map(Some)).collect_vec();
-        let capacities = old_arcs.iter().map(|&arc| old.load_capacities()[arc? as usize]).collect();
+        let capacities = old_arcs.iter().map(|&arc| old.index.load_capacities()[arc? as usize]).collect();
         Self { loads: loads.select_arcs(&old_arcs), capacities }
     }
 
@@ -108,7 +74,8 @@ pub(super) struct TrafficOutput {
     /// Its loads are the differences from those of `old`, if there is a base.
     new: SideLoads,
     changes: RateChanges,
-    moves: ExplainedMoves,
+    redivided: RedividedDemands,
+    pub(super) moves: TracedMoves,
 }
 
 impl TrafficOutput {
@@ -135,17 +102,23 @@ impl TrafficOutput {
     fn from_loads(side: &Side, demand_side: &Side, loads: Loads) -> Option<Self> {
         Some(Self {
             is_replaced: false,
-            total_rate: demand_side.state.demand_index.as_ref()?.total_rate,
+            total_rate: demand_side.index.demands.as_ref()?.total_rate,
             old: None,
-            new: SideLoads { loads, capacities: side.load_capacities().clone() },
+            new: SideLoads { loads, capacities: side.index.load_capacities().clone() },
             changes: RateChanges::default(),
-            moves: ExplainedMoves::default(),
+            redivided: RedividedDemands::default(),
+            moves: TracedMoves::default(),
         })
     }
 
     /// Returns `None` if the changed network has no demands.
-    pub(super) fn from_changes(pair: &SimulationPair, [old, new]: [&Side; 2], changes: DemandChanges) -> Option<Self> {
-        new.state.demand_index.as_ref()?;
+    pub(super) fn from_changes(
+        pair: &SimulationPair,
+        [old, new]: [&Side; 2],
+        changes: DemandChanges,
+        redivided: RedividedDemands,
+    ) -> Option<Self> {
+        new.index.demands.as_ref()?;
         let old_loads = match has_same_demands(pair.networks) {
             true => SideLoads::from_base(pair, old, old.load_traffic()?),
             false => SideLoads::from_base(pair, old, &old.route_demands(pair.networks[NEW])?),
@@ -154,7 +127,17 @@ impl TrafficOutput {
             true => Self { old: Some(old_loads), ..Self::from_loads(new, new, changes.flows.into_loads())? },
             false => Self::from_side(new)?.with_base(old_loads),
         };
-        Some(Self { changes: changes.rates, moves: changes.largest_moves.explain_moves(pair, [old, new]), ..output })
+        let tracer = ChangeTracer { pair, classes: [&old.classes, &new.classes] };
+        let moves = changes.largest_moves.trace_moves(&tracer, new.index.load_capacities());
+        Some(Self { changes: changes.rates, redivided, moves, ..output })
+    }
+
+    /// Finds the causes of the moves that are reported.
+    pub(super) fn explain_moves(&mut self, finder: &mut CauseFinder) {
+        if self.moves.is_unexplained() {
+            let arcs = self.finish(&finder.get_evaluator(NEW).network).list_largest_increases();
+            self.moves.explain_moves(&arcs, finder);
+        }
     }
 
     pub(super) fn omit_capacities(&mut self) {
@@ -167,6 +150,7 @@ impl TrafficOutput {
         }
         self.new.merge(other.new);
         self.changes.merge(other.changes);
+        self.redivided.merge(other.redivided);
         self.moves.merge(other.moves);
     }
 
@@ -267,11 +251,17 @@ impl TrafficComparison<'_> {
         Some(self.new.describe_link(self.network, arc))
     }
 
-    pub(super) fn describe_change(&self) -> TrafficChange {
+    fn list_largest_increases(&self) -> Vec<ArcId> {
         let increases = self.new.list_loaded_arcs().filter_map(|arc| Some((self.get_increase(arc)?, arc)));
         let largest =
             increases.k_smallest_by(LINK_LIMIT, |left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)));
-        let links = largest.map(|(_, arc)| UtilizationIncrease {
+        largest.map(|(_, arc)| arc).collect()
+    }
+
+    pub(super) fn describe_change(&self) -> TrafficChange {
+        let mut changes = self.output.redivided.sum_changes();
+        changes.merge(self.output.changes);
+        let links = self.list_largest_increases().into_iter().map(|arc| UtilizationIncrease {
             link: self.new.describe_link(self.network, arc),
             old_load_mbps: self.old.as_ref().map_or(0.0, |old| old.get_mbps(arc)),
             old_utilization: self.get_old_utilization(arc),
@@ -279,9 +269,9 @@ impl TrafficComparison<'_> {
         });
 
         TrafficChange {
-            moved_mbps: to_mbps(self.output.changes.moved),
-            newly_dropped_mbps: to_mbps(self.output.changes.newly_dropped),
-            newly_delivered_mbps: to_mbps(self.output.changes.newly_delivered),
+            moved_mbps: to_mbps(changes.moved),
+            newly_dropped_mbps: to_mbps(changes.newly_dropped),
+            newly_delivered_mbps: to_mbps(changes.newly_delivered),
             base_max_utilization: self.old.as_ref().and_then(LinkStates::find_max_utilization),
             links: links.collect(),
         }

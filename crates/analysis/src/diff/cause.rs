@@ -1,20 +1,18 @@
-//! Finds the cause of a route change, by evaluating both paths under both policies and inventories.
+//! Finds the cause of a route change, by evaluating both paths under both policies and inventories. That takes the
+//! reference evaluator, so it happens once for the merged output of all slices.
 
-use super::sample::SampledChange;
-use super::{NEW, OLD, SimulationPair};
-use crate::forwarding::PacketClasses;
+use super::pair::{NEW, OLD};
+use super::trace::ChangeTrace;
+use crate::correspondence::match_arc;
+use crate::error::{AnalysisError, Result};
 use crate::path::{Path, list_names};
-use crate::replay::{PathEvaluator, locate_source};
+use crate::replay::PathEvaluator;
 use crate::slice::list_origin_routers;
 use crate::{ChangeKind, DiffSample};
 use foldhash::HashMap;
-use ipnet::IpNet;
-use metaroute_engine::{Model, Selection, Table};
-use metaroute_network::{DestinationId, RouterId};
-use metaroute_policy::{ComponentId, Span, Weight};
-
-/// The most routers that the search for an indirect cause visits.
-const MAX_SEARCH_DEPTH: usize = 16;
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use metaroute_policy::{ComponentId, Policy, Sources, Span, Weight, compile};
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// The `usize` of a variant is the side that lacks the item or prohibits the path of the other side.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -31,112 +29,111 @@ enum Cause {
     Unknown,
 }
 
-pub(crate) struct CauseFinder<'a> {
-    pair: &'a SimulationPair<'a>,
-    classes: [&'a PacketClasses; 2],
-    evaluators: [PathEvaluator<'a>; 2],
+/// Keeps the evaluator of the last base, with the index of its rules.
+#[derive(Default)]
+pub struct BaseEvaluator(Mutex<Option<Arc<PathEvaluator>>>);
+
+impl std::fmt::Debug for BaseEvaluator {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("BaseEvaluator").finish_non_exhaustive()
+    }
+}
+
+impl BaseEvaluator {
+    fn load(&self, sources: &Sources, network: &Network) -> Result<Arc<PathEvaluator>> {
+        let lock = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let cached = lock().clone();
+        match cached.filter(|base| base.network.shares_state_with(network) && base.policy.sources == *sources) {
+            Some(base) => Ok(base),
+            None => {
+                let base = Arc::new(PathEvaluator::bind(compile_policy(sources)?, network, None)?);
+                Ok(lock().insert(base).clone())
+            }
+        }
+    }
+}
+
+fn compile_policy(sources: &Sources) -> Result<Arc<Policy>> {
+    compile(sources).map(Arc::new).map_err(AnalysisError::from_input)
+}
+
+pub(crate) struct CauseFinder {
+    evaluators: [Arc<PathEvaluator>; 2],
     descriptions: HashMap<Cause, String>,
 }
 
-impl<'a> CauseFinder<'a> {
-    pub(crate) fn new(pair: &'a SimulationPair<'a>, classes: [&'a PacketClasses; 2]) -> Self {
-        Self {
-            pair,
-            classes,
-            evaluators: classes.map(PacketClasses::create_evaluator),
-            descriptions: HashMap::default(),
-        }
+impl CauseFinder {
+    /// Each array has the base, then the change.
+    pub(crate) fn new(evaluators: [Arc<PathEvaluator>; 2]) -> Self {
+        Self { evaluators, descriptions: HashMap::default() }
     }
 
-    fn find_routes(&self, prefix: IpNet) -> Routes<'_, 'a> {
-        let destinations = self.pair.networks.map(|network| network.find_destination(&prefix));
-        let tables = [OLD, NEW].map(|side| self.classes[side].find_table(destinations[side]?));
-        Routes { pair: self.pair, evaluators: &self.evaluators, destinations, tables }
+    pub(crate) fn compile(policies: [&Sources; 2], networks: [&Network; 2], cache: &BaseEvaluator) -> Result<Self> {
+        let base = cache.load(policies[OLD], networks[OLD])?;
+        let changed = PathEvaluator::bind(compile_policy(policies[NEW])?, networks[NEW], Some(&base))?;
+        Ok(Self::new([base, changed.into()]))
     }
 
-    fn load_description(&mut self, cause: Option<Cause>) -> String {
-        let (cause, models) =
-            (cause.unwrap_or(Cause::Unknown), self.pair.simulations.map(|simulation| &**simulation.model()));
-        self.descriptions.entry(cause).or_insert_with(|| describe_cause(cause, models)).clone()
+    pub(crate) fn get_evaluator(&self, side: usize) -> &PathEvaluator {
+        &self.evaluators[side]
     }
 
-    /// Returns why `router` forwards the packets of `prefix` differently: the cause of its longest match that changed.
-    pub(crate) fn explain_diversion(&mut self, prefix: IpNet, router: RouterId) -> String {
-        let mut matches = std::iter::successors(Some(prefix), IpNet::supernet).map(|prefix| self.find_routes(prefix));
-        let cause = matches.find(|routes| routes.has_changed(router)).and_then(|routes| routes.find_cause(router));
-        self.load_description(cause)
+    fn get_network(&self, side: usize) -> &Network {
+        &self.evaluators[side].network
     }
 
-    pub(super) fn explain_change(
-        &mut self,
-        kind: ChangeKind,
-        SampledChange { prefix, router, .. }: SampledChange,
-    ) -> DiffSample {
-        let networks = self.pair.networks;
-        let routes = self.find_routes(prefix);
-        let (cause, paths) = (routes.find_cause(router), routes.trace_paths(router));
-        let cause = self.load_description(cause);
-        let [old_path, new_path] = [OLD, NEW].map(|side| list_names(paths[side].as_ref(), networks[side]));
-        DiffSample { kind, prefix, router: networks[NEW].get_router_name(router).to_owned(), old_path, new_path, cause }
-    }
-}
-
-/// The routes to one prefix on both sides. A `router` with no `side` is an id in the changed network.
-struct Routes<'r, 'a> {
-    pair: &'a SimulationPair<'a>,
-    evaluators: &'r [PathEvaluator<'a>; 2],
-    destinations: [Option<DestinationId>; 2],
-    tables: [Option<&'r Table>; 2],
-}
-
-impl Routes<'_, '_> {
-    fn get_selection(&self, side: usize, router: RouterId) -> Selection {
-        self.tables[side].map_or(Selection::Prohibited, |table| table.get_selection(router))
+    /// Describes why `router` of the changed network has another route.
+    pub(crate) fn explain_trace(&mut self, trace: Option<&ChangeTrace>, router: RouterId) -> String {
+        metaroute_policy::poll_cancellation();
+        let cause = trace.and_then(|trace| self.find_cause(trace, router)).unwrap_or(Cause::Unknown);
+        self.descriptions.entry(cause).or_insert_with(|| describe_cause(cause, &self.evaluators)).clone()
     }
 
-    fn trace_paths(&self, router: RouterId) -> [Option<Path>; 2] {
-        let routers = [self.pair.match_router(NEW, router), Some(router)];
-        [OLD, NEW].map(|side| {
-            Path::trace(self.pair.networks[side], routers[side]?, |router| self.get_selection(side, router))
-        })
-    }
-
-    fn has_changed(&self, router: RouterId) -> bool {
-        let old = self.pair.match_router(NEW, router).and_then(|router| match self.get_selection(OLD, router) {
-            Selection::Learned(arc) => self.pair.match_arc(OLD, arc).map(Selection::Learned),
-            selection => Some(selection),
-        });
-        old != Some(self.get_selection(NEW, router))
+    pub(super) fn explain_change(&mut self, kind: ChangeKind, trace: &ChangeTrace, router: RouterId) -> DiffSample {
+        let cause = self.explain_trace(Some(trace), router);
+        let [old_path, new_path] =
+            [OLD, NEW].map(|side| list_names(trace.steps[0][side].as_ref(), self.get_network(side)));
+        let router = self.get_network(NEW).get_router_name(router).to_owned();
+        DiffSample { kind, prefix: trace.prefix, router, old_path, new_path, cause }
     }
 
     /// A change with no direct cause follows from a change at a router on one of its paths, and has that one's cause.
-    fn find_cause(&self, router: RouterId) -> Option<Cause> {
-        if let Some(side) = self.destinations.iter().position(Option::is_none) {
-            return Some(Cause::MissingPrefix(side));
-        }
-        if self.pair.match_router(NEW, router).is_none() {
+    fn find_cause(&self, trace: &ChangeTrace, router: RouterId) -> Option<Cause> {
+        let destinations = match [OLD, NEW].map(|side| self.get_network(side).find_destination(&trace.prefix)) {
+            [Some(old), Some(new)] => [old, new],
+            [old, _] => return Some(Cause::MissingPrefix(if old.is_none() { OLD } else { NEW })),
+        };
+        if self.match_router(NEW, router).is_none() {
             return Some(Cause::NewRouter);
         }
-        let mut visited = vec![router];
-        while visited.len() <= MAX_SEARCH_DEPTH {
-            let paths = self.trace_paths(*visited.last()?);
-            if let Some(cause) = self.find_direct_cause(&paths) {
-                return Some(cause);
-            }
-            let list_routers = |side: usize| {
-                paths[side].iter().flat_map(move |path| path.list_routers(self.pair.networks[side]).rev())
-            };
-            let old_routers = list_routers(OLD).filter_map(|router| self.pair.match_router(OLD, router));
-            let mut routers = old_routers.chain(list_routers(NEW));
-            visited.push(routers.find(|router| self.has_changed(*router) && !visited.contains(router))?);
-        }
-        None
+        trace.steps.iter().find_map(|paths| self.find_direct_cause(destinations, paths))
+    }
+
+    fn match_router(&self, side: usize, router: RouterId) -> Option<RouterId> {
+        self.get_network(1 - side).find_router(self.get_network(side).get_router_name(router))
+    }
+
+    /// Returns `path` of `side` in the ids of the other side, if all of its links are up there. A parallel link stands in
+    /// for one that the other side lacks.
+    fn match_path(&self, side: usize, path: &Path) -> Option<Path> {
+        let (network, other) = (self.get_network(side), self.get_network(1 - side));
+        let find_parallel_arc = |arc: ArcId| {
+            let [receiver, sender] = [arc, arc ^ 1].map(|arc| self.match_router(side, network.get_receiver(arc)));
+            other.find_arcs(receiver?, sender?).first().copied()
+        };
+        let find_arc = |&arc: &ArcId| {
+            match_arc(network, arc, other).or_else(|| find_parallel_arc(arc)).filter(|&arc| other.is_arc_up(arc))
+        };
+        Some(Path {
+            router: self.match_router(side, path.router)?,
+            arcs: path.arcs.iter().map(find_arc).collect::<Option<_>>()?,
+        })
     }
 
     /// Returns the weight on `side` of `path`, which the other side selects, or why `side` cannot have that path.
     fn evaluate_other_path(&self, side: usize, destination: DestinationId, path: &Path) -> Result<Weight, Cause> {
-        let network = self.pair.networks[side];
-        let path = self.pair.match_path(1 - side, path).ok_or(Cause::MissingLink(side))?;
+        let (network, path) =
+            (self.get_network(side), self.match_path(1 - side, path).ok_or(Cause::MissingLink(side))?);
         let origin = path.list_routers(network).next_back();
         if !list_origin_routers(network, destination).any(|router| Some(router) == origin) {
             return Err(Cause::MissingOrigination(side));
@@ -146,19 +143,19 @@ impl Routes<'_, '_> {
             .map_err(|prohibition| Cause::Prohibited(side, prohibition.span))
     }
 
-    fn find_direct_cause(&self, paths: &[Option<Path>; 2]) -> Option<Cause> {
+    fn find_direct_cause(&self, destinations: [DestinationId; 2], paths: &[Option<Path>; 2]) -> Option<Cause> {
         let mut other_weights = [None, None];
         for side in [NEW, OLD] {
             let Some(path) = &paths[1 - side] else { continue };
-            match self.evaluate_other_path(side, self.destinations[side]?, path) {
+            match self.evaluate_other_path(side, destinations[side], path) {
                 Ok(weight) => other_weights[side] = Some(weight),
                 Err(cause) => return Some(cause),
             }
         }
         let compare_paths = |side: usize| {
-            let (model, other_weight) = (self.pair.simulations[side].model(), other_weights[side].as_ref()?);
-            let weight = self.evaluators[side].evaluate_path(self.destinations[side]?, paths[side].as_ref()?).ok()?;
-            let program = &model.policy().program;
+            let (evaluator, other_weight) = (&self.evaluators[side], other_weights[side].as_ref()?);
+            let (weight, program) =
+                (evaluator.evaluate_path(destinations[side], paths[side].as_ref()?).ok()?, &evaluator.policy.program);
             // If a policy prefers the path that it does not select, then no neighbor offers that path.
             program
                 .compare(other_weight, &weight)
@@ -170,7 +167,7 @@ impl Routes<'_, '_> {
     }
 }
 
-fn describe_cause(cause: Cause, [base, changed]: [&Model; 2]) -> String {
+fn describe_cause(cause: Cause, [base, changed]: &[Arc<PathEvaluator>; 2]) -> String {
     match cause {
         Cause::MissingPrefix(NEW) => "the prefix is removed".into(),
         Cause::MissingPrefix(_) => "the prefix is new".into(),
@@ -179,12 +176,10 @@ fn describe_cause(cause: Cause, [base, changed]: [&Model; 2]) -> String {
         Cause::MissingOrigination(NEW) => "the origination of the old path is removed".into(),
         Cause::MissingOrigination(_) => "the origination of the new path is new".into(),
         Cause::NewRouter => "the router is new".into(),
-        Cause::Prohibited(NEW, span) => format!("prohibited by {}", locate_source(changed, span)),
-        Cause::Prohibited(_, span) => {
-            format!("no longer prohibited by the base policy's {}", locate_source(base, span))
-        }
+        Cause::Prohibited(NEW, span) => format!("prohibited by {}", changed.locate_source(span)),
+        Cause::Prohibited(_, span) => format!("no longer prohibited by the base policy's {}", base.locate_source(span)),
         Cause::Ranked(component) => {
-            format!("ranked by component {}", changed.policy().program.components[component].name)
+            format!("ranked by component {}", changed.policy.program.components[component].name)
         }
         Cause::Tied => "the paths now tie, and the tie-break decides".into(),
         Cause::Unknown => "another router on the path selects a different route".into(),

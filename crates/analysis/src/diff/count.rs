@@ -1,9 +1,9 @@
 //! Counts the changed routes of a slice.
 
-use super::cause::CauseFinder;
 use super::sample::{HashOrder, Sampler};
 use super::slot_counters::{SlotCounters, SlotLayout};
 use super::summary::{ChangeCounts, DiffOutput};
+use super::trace::ChangeTracer;
 use super::{Change, NEW, OLD, PrefixPair, SimulationPair};
 use crate::forwarding::PacketClasses;
 use crate::groups::{Groups, has_many_differences};
@@ -97,7 +97,7 @@ pub(crate) fn count_changes(
 
     let mut output = DiffOutput::new(total.counters.finish());
     total.prefixes.into_iter().for_each(|(prefix, counts)| output.add_prefix(prefix, counts));
-    let mut finder = CauseFinder::new(pair, classes);
-    output.set_samples(total.samplers, |kind, change| finder.explain_change(kind, change));
+    let tracer = ChangeTracer { pair, classes };
+    output.set_samples(total.samplers, |change| tracer.trace_route(change.prefix, change.router));
     output
 }

@@ -7,11 +7,13 @@ mod rows;
 mod sample;
 mod slot_counters;
 mod summary;
+mod trace;
 mod translation;
 
 use crate::ChangeKind;
 use crate::groups::get_table;
 use crate::path::get_next_hop;
+pub use cause::BaseEvaluator;
 pub(crate) use cause::CauseFinder;
 pub(crate) use count::count_changes;
 use metaroute_engine::{Selection, Simulation, Table};
@@ -19,6 +21,7 @@ use metaroute_network::{DestinationId, Network, RouterId};
 pub(crate) use pair::{NEW, OLD, PrefixPair, RouterPair, SimulationPair, match_destination};
 pub use rows::{DIFF_CSV_HEADER, DiffRows};
 pub(crate) use summary::DiffOutput;
+pub(crate) use trace::{ChangeTrace, ChangeTracer};
 
 /// A route whose next hop or existence differs between two tables.
 #[derive(Clone, Copy)]

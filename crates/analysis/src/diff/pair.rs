@@ -5,7 +5,7 @@ use super::{TablePair, classify_next_hops};
 use crate::ChangeKind;
 use crate::correspondence::has_same_links;
 use crate::groups::get_table;
-use crate::path::{Path, get_next_hop};
+use crate::path::get_next_hop;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Selection, Simulation, Table};
@@ -131,15 +131,6 @@ impl<'a> SimulationPair<'a> {
     #[inline]
     pub(crate) fn match_link(&self, side: usize, arc: ArcId) -> Option<ArcId> {
         self.match_arc(side, arc).filter(|&other| self.match_arc(1 - side, other) == Some(arc))
-    }
-
-    /// Returns `path` of `side` in the ids of the other side, if all of its links are up there.
-    pub(super) fn match_path(&self, side: usize, path: &Path) -> Option<Path> {
-        let match_arc = |&arc: &ArcId| self.match_arc(side, arc).filter(|&arc| self.networks[1 - side].is_arc_up(arc));
-        Some(Path {
-            router: self.match_router(side, path.router)?,
-            arcs: path.arcs.iter().map(match_arc).collect::<Option<_>>()?,
-        })
     }
 
     /// Returns how the selections of one router differ.

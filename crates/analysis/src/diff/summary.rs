@@ -1,6 +1,8 @@
 //! Merges the counts of slices, and ranks them into a [`Diff`].
 
+use super::cause::CauseFinder;
 use super::sample::{SAMPLE_SIZE, SampledChange, Sampler};
+use super::trace::ChangeTrace;
 use crate::sparse_vector::SparseVector;
 use crate::{ChangeKind, Diff, DiffCause, DiffGroup, DiffSample, LinkLoadChange};
 use foldhash::HashMap;
@@ -73,6 +75,8 @@ pub(crate) struct DiffOutput {
     links: SparseVector<i64>,
     prefix_groups: HashMap<IpNet, ChangeCounts>,
     /// For each [`ChangeKind`], sorted by `change`.
+    traces: [Vec<(SampledChange, ChangeTrace)>; 3],
+    /// The result of [`Self::explain_samples`].
     samples: [Vec<ExplainedChange>; 3],
 }
 
@@ -101,15 +105,23 @@ impl DiffOutput {
         }
     }
 
-    pub(super) fn set_samples(
-        &mut self,
-        samplers: [Sampler; 3],
-        mut explain: impl FnMut(ChangeKind, SampledChange) -> DiffSample,
-    ) {
-        for (kind, sampler) in ChangeKind::ALL.into_iter().zip(samplers) {
-            let changes = sampler.into_sorted_changes().into_iter();
-            self.samples[kind as usize] =
-                changes.map(|change| ExplainedChange { change, route: explain(kind, change) }).collect();
+    pub(super) fn set_samples(&mut self, samplers: [Sampler; 3], trace_change: impl Fn(SampledChange) -> ChangeTrace) {
+        let trace_changes =
+            |sampler: Sampler| sampler.into_sorted_changes().into_iter().map(|change| (change, trace_change(change)));
+        self.traces = samplers.map(|sampler| trace_changes(sampler).collect());
+    }
+
+    pub(crate) fn has_unexplained_samples(&self) -> bool {
+        self.traces.iter().any(|traces| !traces.is_empty())
+    }
+
+    /// Must follow the last [`Self::merge`].
+    pub(crate) fn explain_samples(&mut self, finder: &mut CauseFinder) {
+        for (kind, traces, samples) in itertools::izip!(ChangeKind::ALL, &mut self.traces, &mut self.samples) {
+            samples.extend(traces.drain(..).map(|(change, trace)| ExplainedChange {
+                change,
+                route: finder.explain_change(kind, &trace, change.router),
+            }));
         }
     }
 
@@ -119,17 +131,17 @@ impl DiffOutput {
         for (group, counts) in other.prefix_groups {
             *self.prefix_groups.entry(group).or_default() += counts;
         }
-        for (samples, others) in self.samples.iter_mut().zip(other.samples) {
-            samples.extend(others);
-            samples.sort_by_key(|sample| sample.change);
-            samples.truncate(SAMPLE_SIZE);
+        for (traces, others) in self.traces.iter_mut().zip(other.traces).filter(|(_, others)| !others.is_empty()) {
+            traces.extend(others);
+            traces.sort_by_key(|&(change, _)| change);
+            traces.truncate(SAMPLE_SIZE);
         }
     }
 
     pub(crate) fn finish(self, network: &Network) -> Diff {
         let mut total = ChangeCounts::default();
         let mut regions: HashMap<&str, ChangeCounts> = HashMap::default();
-        for (router, counts) in self.routers.iter() {
+        for (router, counts) in SparseVector::from_dense(self.routers.to_dense(0)).iter() {
             total += counts;
             if let Some(region) = network.get_router_attribute(router, REGION_COLUMN) {
                 *regions.entry(region).or_default() += counts;
@@ -173,7 +185,7 @@ fn rank_groups<Name: Ord + Copy + ToString>(groups: HashMap<Name, ChangeCounts>)
 /// Returns the change for each pair of adjacent routers.
 fn sum_parallel_links(link_changes: &SparseVector<i64>, network: &Network) -> HashMap<[RouterId; 2], i64> {
     let mut changes = HashMap::default();
-    for (link, change) in link_changes.iter() {
+    for (link, change) in SparseVector::from_dense(link_changes.to_dense(0)).iter() {
         let [router, neighbor] = [network.get_receiver(2 * link), network.get_sender(2 * link)];
         *changes.entry([router.min(neighbor), router.max(neighbor)]).or_default() += change;
     }

@@ -13,7 +13,7 @@ impl DryRun<'_> {
         if self.assertions.list_survival_checks().next().is_some() {
             return Err(AnalysisError::Input("`survives` requires an accepted policy and the default protocol".into()));
         }
-        let network = self.model.network();
+
         self.validate_assertions()?;
         let mut run = SliceRun::new(&self, Slice::WHOLE.into(), Vec::new());
         let (bases, mut scenario) = (
@@ -50,6 +50,6 @@ impl DryRun<'_> {
                 count_lost_routes(&phases[0], simulation),
             )?;
         }
-        Ok(run.output.finish(self.assertions, network))
+        self.finish_output(run.output)
     }
 }

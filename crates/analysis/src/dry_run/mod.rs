@@ -7,8 +7,10 @@ mod validation;
 use crate::base_cache::BaseCache;
 use crate::comparison::compare_simulations;
 use crate::derivation::{derive_model, derive_simulation};
+use crate::diff::CauseFinder;
 use crate::error::{AnalysisError, Result};
 use crate::gate::list_new_unknown_names;
+use crate::replay::PathEvaluator;
 use crate::slice::list_base_destinations;
 use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Slice, SliceSet};
 use itertools::Itertools;
@@ -54,7 +56,20 @@ impl DryRun<'_> {
         self.validate_assertions()?;
         let destinations = network.list_destinations().collect();
         let (output, simulation) = self.run_slices(&Slice::WHOLE.into(), destinations, &BaseCache::default())?;
-        Ok((output.finish(self.assertions, network), simulation))
+        Ok((self.finish_output(output)?, simulation))
+    }
+
+    fn finish_output(&self, mut output: DryRunOutput) -> Result<DryRunReport> {
+        if let Some(BaseVersion { policy, network }) = &self.base {
+            output.explain_changes(|| {
+                let changed = PathEvaluator::new(&self.model);
+                Ok(CauseFinder::new([
+                    PathEvaluator::bind(policy.clone(), network, Some(&changed))?.into(),
+                    changed.into(),
+                ]))
+            })?;
+        }
+        Ok(output.finish(self.assertions, self.model.network()))
     }
 
     /// Returns the report of [`Self::run`], and keeps the routes only if a diff, an event, an assertion or a demand needs them.

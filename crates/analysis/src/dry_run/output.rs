@@ -1,11 +1,14 @@
 //! Merges the slices of a dry run into its report.
 
 use crate::comparison::ComparisonOutput;
+use crate::diff::{BaseEvaluator, CauseFinder};
+use crate::error::Result;
 use crate::gate::{StateFinding, Subject, merge_findings, summarize_names};
 use crate::{AssertionResult, Assertions, DryRunReport, FindingKind, PhaseReport, StateComparison, UndecidedAssertion};
 use itertools::Itertools;
 use metaroute_engine::Totals;
 use metaroute_network::Network;
+use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -44,9 +47,20 @@ impl crate::JobOutput {
     /// Removes from this output of `slices` the large parts that the output of the first slice has too.
     pub fn omit_repeated_parts(mut self, slices: impl Into<crate::SliceSet>) -> Self {
         if let (crate::job::TaskOutput::DryRun(output), false) = (&mut *self.0, slices.into().owns_item(0)) {
-            output.states.values_mut().for_each(|state| state.comparison.omit_capacities());
+            output.states.values_mut().for_each(|state| state.comparison.omit_repeated_parts());
         }
         self
+    }
+
+    /// Finds the causes of the changes in the merged output of a dry run. Each array has the base, then the change.
+    pub fn explain_changes(
+        &mut self,
+        policies: [&Sources; 2],
+        networks: [&Network; 2],
+        cache: &BaseEvaluator,
+    ) -> Result<()> {
+        let crate::job::TaskOutput::DryRun(output) = &mut *self.0 else { return Ok(()) };
+        output.explain_changes(|| CauseFinder::compile(policies, networks, cache))
     }
 
     /// Returns the load of each link direction that carries traffic in phase 0. Only a dry run has loads.
@@ -57,6 +71,14 @@ impl crate::JobOutput {
 }
 
 impl DryRunOutput {
+    /// Only phase 0 has the details of a diff. `create_finder` is called only if something has changed there.
+    pub(super) fn explain_changes(&mut self, create_finder: impl FnOnce() -> Result<CauseFinder>) -> Result<()> {
+        if let Some(state) = self.states.get_mut(&Some(0)).filter(|state| state.comparison.needs_explanation()) {
+            state.comparison.find_causes(create_finder()?);
+        }
+        Ok(())
+    }
+
     /// Adds `seconds` to every recorded time.
     pub(crate) fn shift_clock(&mut self, seconds: f64) {
         self.phases.iter_mut().flat_map(|phase| &mut phase.intervals).flatten().for_each(|time| *time += seconds);

@@ -3,7 +3,7 @@
 use super::owners::Ownership;
 use super::{Forwarding, Owners, TableView};
 use crate::derivation::derive_simulation;
-use crate::replay::{PathEvaluator, SharedGuards};
+
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Progress, Simulation, Table};
@@ -31,7 +31,6 @@ pub(crate) struct PacketClasses {
     ids: Vec<PacketClassId>,
     classes: Vec<PacketClass>,
     owners: Arc<Owners>,
-    guards: SharedGuards,
 }
 
 /// Returns the index of `destination` among the destinations of the first of `simulations` followed by those of the second.
@@ -94,7 +93,7 @@ impl PacketClasses {
                 classes.len() as PacketClassId - 1
             });
         }
-        Self { simulations, ids, classes, owners: owners.clone(), guards: Arc::default() }
+        Self { simulations, ids, classes, owners: owners.clone() }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -108,10 +107,6 @@ impl PacketClasses {
     #[inline]
     pub(crate) fn get_class(&self, destination: DestinationId) -> Option<PacketClassId> {
         find_position(&self.simulations, destination).map(|position| self.ids[position])
-    }
-
-    pub(crate) fn create_evaluator(&self) -> PathEvaluator<'_> {
-        PathEvaluator::with_guards(self.simulations[0].model(), self.guards.clone())
     }
 
     pub(crate) fn find_table(&self, destination: DestinationId) -> Option<&Table> {

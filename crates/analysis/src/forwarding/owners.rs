@@ -116,8 +116,9 @@ pub(crate) struct Ownership {
 #[derive(Default)]
 pub(crate) struct Owners {
     lists: IndexSet<Box<[Origin]>, RandomState>,
-    /// By destination.
-    ownerships: Vec<Ownership>,
+    ownerships: IndexSet<Ownership, RandomState>,
+    /// By destination: an index into `ownerships`.
+    ownership_ids: Vec<u32>,
     /// The destinations from this id on were added by events.
     inventory_count: DestinationId,
 }
@@ -151,20 +152,24 @@ impl Owners {
             let (is_default_route, is_assigned) = (is_default_route(destination), assignment.is_some());
             Ownership { origins, owner, candidates: origins, is_default_route, is_assigned }
         };
-        let mut ownerships = network.list_destinations().map(find_ownership).collect_vec();
+        let mut ownerships = IndexSet::<Ownership, RandomState>::default();
+        let intern_ownership = |ownership| ownerships.insert_full(ownership).0 as u32;
+        let mut ownership_ids = network.list_destinations().map(find_ownership).map(intern_ownership).collect_vec();
         let nested = network.list_destinations().filter(|&id| tree.parents[id as usize].is_some());
         for destination in nested.filter(|&id| needs_candidates(id)) {
-            let origins =
-                tree.list_matches(destination).flat_map(|id| &lists[ownerships[id as usize].origins as usize]);
+            let get_ownership = |id: DestinationId| ownerships[ownership_ids[id as usize] as usize];
+            let origins = tree.list_matches(destination).flat_map(|id| &lists[get_ownership(id).origins as usize]);
             let origins = origins.copied().sorted_unstable().dedup().collect();
-            ownerships[destination as usize].candidates = lists.insert_full(origins).0 as OriginListId;
+            let ownership =
+                Ownership { candidates: lists.insert_full(origins).0 as OriginListId, ..get_ownership(destination) };
+            ownership_ids[destination as usize] = ownerships.insert_full(ownership).0 as u32;
         }
-        Self { lists, ownerships, inventory_count }
+        Self { lists, ownerships, ownership_ids, inventory_count }
     }
 
     #[inline]
     pub(crate) fn get_ownership(&self, destination: DestinationId) -> Ownership {
-        self.ownerships[destination as usize]
+        self.ownerships[self.ownership_ids[destination as usize] as usize]
     }
 
     #[inline]

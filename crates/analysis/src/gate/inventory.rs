@@ -68,31 +68,54 @@ fn removes_origin_classes(pair: &SimulationPair) -> bool {
     )
 }
 
-/// Counts the originations of `prefixes` that the change adds, and that the policy prohibits at every neighbor.
-pub(crate) fn count_rejected_originations(pair: &SimulationPair, prefixes: &[PrefixPair]) -> RouteCounter {
-    let ([base, network], simulation, mut counter) = (pair.networks, pair.simulations[NEW], RouteCounter::default());
-    if base.shares_attributes_with(network) {
-        return counter;
-    }
-    let evaluator = PathEvaluator::new(simulation.model());
-    let is_rejected = |destination: DestinationId, router| {
-        let table = get_table(simulation, destination);
-        let mut arcs = network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1);
-        !arcs.clone().any(|arc| table.get_selection(network.get_receiver(arc)) == Selection::Learned(arc))
-            && !(evaluator.evaluate_path(destination, &Path { router, arcs: Vec::new() }))
-                .is_ok_and(|weight| arcs.any(|arc| evaluator.extend_weight(destination, &weight, arc).is_ok()))
-    };
-    for &PrefixPair { prefix, destinations: [old, new] } in prefixes {
+/// Returns the originations of `prefixes` that the change adds, and that no neighbor selects.
+pub(crate) fn list_unused_originations(
+    pair: &SimulationPair,
+    prefixes: &[PrefixPair],
+) -> Vec<(DestinationId, RouterId)> {
+    let ([base, network], mut originations) = (pair.networks, Vec::new());
+    for &PrefixPair { destinations: [old, new], .. } in
+        prefixes.iter().take_while(|_| !base.shares_attributes_with(network))
+    {
         let Some(destination) = new else { continue };
         let is_new = |&router: &RouterId| {
             old.zip(pair.match_router(NEW, router))
-                .is_none_or(|(old, id)| !list_origin_routers(pair.networks[OLD], old).contains(&id))
+                .is_none_or(|(old, id)| !list_origin_routers(base, old).contains(&id))
         };
-        for router in
-            list_origin_routers(network, destination).filter(is_new).filter(|&id| is_rejected(destination, id))
-        {
-            counter.add_routes(1, None, (prefix, network.get_router_name(router)), Default::default);
+        let is_unused = |&router: &RouterId| {
+            let (table, mut arcs) =
+                (get_table(pair.simulations[NEW], destination), network.get_incoming_arcs(router).iter());
+            !arcs.any(|&arc| table.get_selection(network.get_sender(arc)) == Selection::Learned(arc ^ 1))
+        };
+        let routers = list_origin_routers(network, destination).filter(is_new).filter(is_unused);
+        originations.extend(routers.map(|router| (destination, router)));
+    }
+    originations
+}
+
+/// Counts those of `originations` that the policy prohibits at every neighbor.
+pub(crate) fn count_rejected_originations(
+    evaluator: &PathEvaluator,
+    originations: impl Iterator<Item = (DestinationId, RouterId)>,
+    counter: &mut RouteCounter,
+) {
+    let network = &evaluator.network;
+    for (destination, router) in originations {
+        metaroute_policy::poll_cancellation();
+        let is_accepted =
+            evaluator.evaluate_path(destination, &Path { router, arcs: Vec::new() }).is_ok_and(|weight| {
+                network
+                    .get_incoming_arcs(router)
+                    .iter()
+                    .any(|arc| evaluator.extend_weight(destination, &weight, arc ^ 1).is_ok())
+            });
+        if !is_accepted {
+            counter.add_routes(
+                1,
+                None,
+                (network.get_prefix(destination), network.get_router_name(router)),
+                Default::default,
+            );
         }
     }
-    counter
 }

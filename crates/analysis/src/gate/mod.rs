@@ -9,6 +9,6 @@ mod unknown_names;
 pub(crate) use exemptions::{Exemptions, PairSet, SenderExemptions};
 pub(crate) use extent::Extent;
 pub(crate) use findings::{FindingCounter, StateFinding, Subject, merge_findings};
-pub(crate) use inventory::{count_rejected_originations, judge_inventory};
+pub(crate) use inventory::{count_rejected_originations, judge_inventory, list_unused_originations};
 pub(crate) use metaroute_report::{Allowance, FindingKind, Overrides, format_count, qualify_state, summarize_names};
 pub(crate) use unknown_names::list_new_unknown_names;

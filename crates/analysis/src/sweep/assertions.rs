@@ -32,7 +32,7 @@ impl<'a> PathChecker<'a> {
             .collect_vec();
         let create_screens = |(side_index, side): (usize, &'a Side)| {
             let tracker = PathTracker::new(side, groups.iter().filter_map(|(group, _)| group.get_class(side_index)));
-            let mut selected_lanes = vec![vec![0; side.checks.items.len()]; tracker.0.len()];
+            let mut selected_lanes = vec![vec![0; side.index.checks.items.len()]; tracker.0.len()];
             for (group, indexes) in &groups {
                 if let Some((part, lane)) = group.get_class(side_index).and_then(|class| tracker.locate_class(class)) {
                     indexes.iter().for_each(|&index| selected_lanes[part][index] |= 1 << lane);
@@ -40,7 +40,7 @@ impl<'a> PathChecker<'a> {
             }
             let screens = tracker.0.iter().zip(&selected_lanes).map(|(part, selected_lanes)| {
                 let forwardings = part.classes.iter().map(|&class| side.get_forwarding(class)).collect_vec();
-                (ViolationScreen::new(&side.checks, &part.paths, &forwardings, selected_lanes), Vec::new())
+                (ViolationScreen::new(&side.index.checks, &part.paths, &forwardings, selected_lanes), Vec::new())
             });
             (screens.collect(), tracker)
         };
@@ -74,7 +74,7 @@ impl<'a> PathChecker<'a> {
                 continue;
             }
             let (old, new, checks) =
-                (side.intact.get_forwarding(class), side.get_forwarding(class), &side.intact.checks);
+                (side.intact.get_forwarding(class), side.get_forwarding(class), &side.intact.index.checks);
             self.forests[side_index].load_paths(&new, &routers);
             for (index, mut violations) in
                 checks.find_violations(&new, &mut self.forests[side_index], &routers, is_selected).violations
@@ -90,7 +90,7 @@ impl<'a> PathChecker<'a> {
                         let forest = &mut self.forests[1 - side_index];
                         remove_shared(
                             &mut violations,
-                            (&other.intact.checks, index),
+                            (&other.intact.index.checks, index),
                             &forwarding,
                             forest,
                             find_counterpart,

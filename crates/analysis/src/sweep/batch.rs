@@ -85,9 +85,7 @@ impl<'a> Sweep<'a> {
         for (loads, side) in output.loads.iter_mut().zip(&self.sides[..self.traffic.len()]) {
             *loads = Some(IntactLoads {
                 loads: Default::default(),
-                capacities: (0..side.network().arc_count() as ArcId)
-                    .map(|arc| side.network().get_capacity(arc))
-                    .collect(),
+                capacities: side.index.load_capacities().to_vec(),
                 own_arcs: (0..network.arc_count() as ArcId)
                     .map(|arc| match_arc(network, arc, side.network()))
                     .collect(),

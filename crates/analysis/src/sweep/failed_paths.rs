@@ -20,7 +20,7 @@ pub(super) struct FailedPaths<'a> {
 
 impl<'a> FailedPaths<'a> {
     pub(super) fn new(side: &'a Side, classes: Vec<PacketClassId>) -> Self {
-        let mut paths = LanePaths::new(side.load_arcs());
+        let mut paths = LanePaths::new(side.index.load_arcs());
         paths.load_paths(&classes.iter().map(|&class| side.get_forwarding(class)).collect_vec());
         Self { classes, paths, affected_routers: Vec::new(), undo_log: Vec::new() }
     }

@@ -73,7 +73,8 @@ impl<'a> FailedSide<'a> {
                 changes[index].push((router, selection));
             });
         }
-        let (checks, arcs) = (&self.intact.checks, self.failure.links.iter().flat_map(|link| [2 * link, 2 * link + 1]));
+        let (checks, arcs) =
+            (&self.intact.index.checks, self.failure.links.iter().flat_map(|link| [2 * link, 2 * link + 1]));
         self.failed_members = arcs
             .filter(|&arc| !checks.increase_limits.is_empty() && checks.mixed_arcs.contains(arc as usize))
             .collect();

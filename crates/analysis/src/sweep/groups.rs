@@ -54,9 +54,10 @@ impl Group {
 
 /// Keeps the `destinations` of the change whose packets may, under some failure, be forwarded otherwise than in the base.
 pub(super) fn retain_affected_destinations(versions: &[Version], destinations: &mut Vec<DestinationId>) {
-    let (model, tree) = (versions[CHANGE].0.model(), &versions[CHANGE].1.tree);
+    let (model, tree) = (versions[CHANGE].0.model(), &versions[CHANGE].1.checks.tree);
     // A declaration of a column can change which routers a check selects, and which fail as one region.
-    let base = versions.get(BASE).filter(|(_, checks)| checks.column_types == versions[CHANGE].1.column_types);
+    let base =
+        versions.get(BASE).filter(|(_, index)| index.checks.column_types == versions[CHANGE].1.checks.column_types);
     let base = base.map(|(base, _)| base.model()).filter(|_| !destinations.is_empty());
     if let Some(base) = base.filter(|base| base.network().shares_state_with(model.network())) {
         let matches = destinations.iter().flat_map(|&id| tree.list_matches(id)).sorted_unstable().dedup().collect_vec();
@@ -86,13 +87,13 @@ pub(super) fn build_batches(
     let (mut batches, mut tables, mut own_tables) = (Vec::<Vec<_>>::new(), HashSet::default(), HashSet::default());
     let groups = members.into_iter().into_group_map_by(classify_member).into_iter().sorted_by_key(|&(key, _)| key);
     for ((table_index, class, base_class, [is_added, _]), members) in groups {
-        let (mut checked_prefixes, mut new_checks) = (vec![None; side.checks.items.len()], FixedBitSet::new());
+        let (mut checked_prefixes, mut new_checks) = (vec![None; side.index.checks.items.len()], FixedBitSet::new());
         for &index in check_indexes {
             let checked = members.iter().filter(|member| correspondence.is_checked(index, &member.pair));
             new_checks.extend(
                 checked.clone().any(|member| !correspondence.was_checked(index, &member.pair)).then_some(index),
             );
-            let exempt = side.checks.items[index].get_exempt_prefixes();
+            let exempt = side.index.checks.items[index].get_exempt_prefixes();
             checked_prefixes[index] =
                 Prefixes::new(checked.filter(|member| exempt.is_none_or(|list| !list.contains(&member.pair.prefix))));
         }

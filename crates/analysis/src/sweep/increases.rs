@@ -20,7 +20,7 @@ pub(super) fn check_increases(
     group: &Group,
     output: &mut FailureOutput,
 ) {
-    let limits = side.intact.checks.increase_limits.iter();
+    let limits = side.intact.index.checks.increase_limits.iter();
     let mut limits =
         limits.filter_map(|&limit @ (_, index, _)| Some((limit, group.checked_prefixes[index]?))).peekable();
     let Some(base_class) = limits.peek().and(group.base_class) else { return };
@@ -42,7 +42,7 @@ pub(super) fn check_increases(
         let measure_violation = |forwardings: &[Forwarding; 2], router| {
             let paths = trace_paths(forwardings, router)?;
             let [new, old] = [CHANGE, BASE].map(|index| {
-                sides[index].intact.checks.sum_arcs(measure_index, &forwardings[index], &paths[index].arcs)
+                sides[index].intact.index.checks.sum_arcs(measure_index, &forwardings[index], &paths[index].arcs)
             });
             if new.max(old) < UNKNOWN_SUM {
                 return limit.is_exceeded([old, new]).then(|| new - old);
@@ -50,7 +50,8 @@ pub(super) fn check_increases(
             let [arcs, base_arcs] = [CHANGE, BASE].map(|index| {
                 paths[index].arcs.iter().flat_map(|&arc| forwardings[index].list_members(arc)).collect_vec()
             });
-            let locate_arc = |index: usize, arc| (&*sides[index].intact.checks, sides[index].intact.network(), arc);
+            let locate_arc =
+                |index: usize, arc| (&sides[index].intact.index.checks, sides[index].intact.network(), arc);
             let is_new = |&arc: &_| {
                 match_arc(network, arc, base_network).is_none_or(|arc| !base_arcs.contains(&arc))
                     && !base_arcs.iter().any(|&old| {
@@ -63,7 +64,7 @@ pub(super) fn check_increases(
             };
             (old < UNKNOWN_SUM || arcs.iter().any(is_new)).then_some(UNKNOWN_SUM)
         };
-        let is_router_checked = &side.intact.checks.items[check_index].is_router_checked;
+        let is_router_checked = &side.intact.index.checks.items[check_index].is_router_checked;
         let violations = routers.iter().filter(|&&router| is_router_checked[router as usize]).filter_map(|&router| {
             let increase = measure_violation(&failed, router)?;
             let is_worse = Some(increase) > measure_violation(&intact, router);

@@ -37,7 +37,7 @@ pub(super) fn match_prefixes<'a>(versions: &[Version<'a>]) -> PrefixCorresponden
     let versions = [*versions.get(BASE).unwrap_or(&versions[CHANGE]), versions[CHANGE]];
     PrefixCorrespondence::new(
         versions.map(|(simulation, _)| simulation.model().network()),
-        versions.map(|(_, checks)| &**checks),
+        versions.map(|(_, index)| &index.checks),
     )
 }
 

@@ -7,7 +7,7 @@ mod assertions;
 mod batch;
 mod failed_paths;
 mod failed_side;
-mod failures;
+
 mod groups;
 mod increases;
 mod loads;
@@ -19,13 +19,13 @@ mod side;
 mod survival;
 mod traffic;
 
-use crate::assertions::Checks;
 use crate::error::Result;
+pub(crate) use crate::failures::{count_sweep_slices, split_sweep_slice};
+use crate::failures::{list_cases, match_failures};
+use crate::index::NetworkIndex;
 use crate::traffic::DemandIndex;
 use crate::{Assertions, Progress, Slice, SliceSet, SweepQuery};
 use batch::Sweep;
-pub(crate) use failures::{count_sweep_slices, list_missing_groups, split_sweep_slice};
-use failures::{list_cases, match_failures};
 use groups::{list_destinations, retain_affected_destinations};
 use itertools::Itertools;
 use metaroute_engine::{Failure, Simulation};
@@ -33,7 +33,7 @@ use metaroute_selector::RouterTable;
 pub(crate) use output::SweepOutput;
 pub(crate) use shared_loads::LoadCache;
 use shared_loads::LoadSweep;
-use side::{BASE, CHANGE, Version};
+use side::BASE;
 use std::sync::Arc;
 pub(crate) use survival::check_survival;
 
@@ -54,19 +54,21 @@ pub(crate) fn sweep_slice(
     progress: &Progress,
 ) -> Result<SweepOutput> {
     let (network, base_network) = (simulation.model().network(), base.map(|base| base.model().network()));
-    let (table, base_table) = (RouterTable::new(simulation.model()), base.map(|base| RouterTable::new(base.model())));
-    let checks = Arc::new(Checks::new(assertions, &table, base_table.as_ref()));
+    let (table, index) = (
+        RouterTable::new(simulation.model()),
+        NetworkIndex::load(assertions, simulation.model(), base.map(|base| &**base.model())),
+    );
+    let base_index = base.map(|base| NetworkIndex::load(assertions, base.model(), None));
     let other_network = base_network.filter(|base| !base.shares_state_with(network));
-    let other_table = base_table.as_ref().filter(|base| other_network.is_some() || base.types != table.types);
-    let base_checks = other_table.map_or_else(|| checks.clone(), |base| Arc::new(Checks::new(assertions, base, None)));
-    let versions = std::iter::once((simulation, &checks)).chain(base.map(|base| (base, &base_checks))).collect_vec();
+    let versions = std::iter::once((simulation, &index)).chain(base.zip(base_index.as_ref())).collect_vec();
     let (cases, networks) =
         (list_cases(&table, query)?, versions.iter().map(|(simulation, _)| simulation.model().network()));
-    let index_demands = |&(simulation, checks): &Version| {
-        DemandIndex::new(network, simulation.model().network(), &checks.tree).map(Arc::new)
+    let demands = index.demands.clone();
+    let base_demands = match other_network {
+        Some(base_network) => DemandIndex::new(network, base_network, &versions[BASE].1.checks.tree).map(Arc::new),
+        None => demands.clone(),
     };
-    let demands = index_demands(&versions[CHANGE]);
-    let base_demands = other_network.map_or_else(|| demands.clone(), |_| index_demands(&versions[BASE]));
+    let utilization_limits = assertions.list_utilization_limits(&index.checks);
     let Slice { index, count } = if let FailureScope::Slice(slice) = scope { slice } else { Slice::WHOLE };
     let plan = Plan {
         assertions,
@@ -92,7 +94,7 @@ pub(crate) fn sweep_slice(
     }
     output.column_types = table.types.clone();
     if index == 0 {
-        output.utilization_limits = assertions.list_utilization_limits(&table, base_table.as_ref());
+        output.utilization_limits = utilization_limits;
     }
     Ok(output)
 }

@@ -1,13 +1,13 @@
 //! The mergeable result of some slices of a sweep, and its conversion to the report.
 
-use super::failures::{Case, list_cases};
 use super::loads::{IntactLoads, LoadChange, LoadEvaluator};
 use super::side::{BASE, CHANGE};
 use crate::assertions::{AssertionOutputs, UtilizationLimit};
-use crate::comparison::UTILIZATION_TOLERANCE;
 use crate::error::Result;
+use crate::failures::{Case, list_cases};
 use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
+use crate::traffic::UTILIZATION_TOLERANCE;
 use crate::{
     AssertionResult, Assertions, ComparisonOutput, FailureImpact, FailureTraffic, LinkLoad, SweepQuery, SweepReport,
 };

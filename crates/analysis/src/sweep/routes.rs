@@ -77,7 +77,7 @@ pub(super) fn count_differences([side, base]: [&FailedSide; 2], group: &Group, o
         .filter_map(pair_router)
         .filter(|&routers| differs(&failed, routers) && !differs(&intact, routers))
         .collect_vec();
-    for (index, check) in side.intact.checks.items.iter().enumerate().take_while(|_| !pairs.is_empty()) {
+    for (index, check) in side.intact.index.checks.items.iter().enumerate().take_while(|_| !pairs.is_empty()) {
         let Some(prefixes) = check.get_exempt_prefixes().and(group.checked_prefixes[index]) else { continue };
         let mut violators = pairs.iter().filter(|routers| check.is_router_checked[routers[1] as usize]);
         let Some(routers) = violators.next() else { continue };

@@ -125,7 +125,7 @@ impl LoadSweep<'_> {
         let difference = self.find_difference()?;
         let indexes = difference.as_ref().filter(|difference| difference.intact_arcs.is_empty());
         let indexes = indexes.map(|difference| difference.failures.keys().copied().sorted_unstable().collect_vec());
-        let (base, column_types) = (self.versions[BASE].0, &self.versions[CHANGE].1.column_types);
+        let (base, column_types) = (self.versions[BASE].0, &self.versions[CHANGE].1.checks.column_types);
         let find_cached = || {
             let has_same_network =
                 |cached: &CachedLoads| cached.simulation.model().network().shares_state_with(base.model().network());
@@ -189,7 +189,7 @@ impl LoadSweep<'_> {
             derive_simulation(Some(simulation), simulation.model().clone(), &destinations, self.plan.progress).0
         };
         let simulations = self.versions.iter().map(derive_version).collect_vec();
-        let versions = simulations.iter().zip(self.versions.iter().map(|&(_, checks)| checks)).collect_vec();
+        let versions = simulations.iter().zip(self.versions.iter().map(|&(_, index)| index)).collect_vec();
         let output = Sweep::new(self.plan, &versions, &destinations, false).run(self.indexes)?;
         let loads = SweptLoads::default().add_output(&output, &[(CHANGE, 1), (BASE, -1)]);
         let list_arcs =

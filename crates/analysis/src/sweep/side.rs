@@ -2,33 +2,33 @@
 
 use super::members::Member;
 use crate::Progress;
-use crate::assertions::Checks;
-use crate::forwarding::{ArcIndex, Forwarding, PacketClassId, PacketClasses};
+use crate::forwarding::{Forwarding, PacketClassId, PacketClasses};
+use crate::index::NetworkIndex;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Simulation, Table};
 use metaroute_network::{Network, RouterId};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 /// The indexes of the two sides. A sweep without a base has only the first.
 pub(super) const CHANGE: usize = 0;
 pub(super) const BASE: usize = 1;
 
-/// The routes of the change or of its base, with the checks for its network.
-pub(crate) type Version<'a> = (&'a Simulation, &'a Arc<Checks>);
+/// The routes of the change or of its base, with the index of its network.
+pub(crate) type Version<'a> = (&'a Simulation, &'a Arc<NetworkIndex>);
 
 pub(super) struct Side {
-    pub(super) checks: Arc<Checks>,
+    pub(super) index: Arc<NetworkIndex>,
     pub(super) classes: PacketClasses,
     /// By router: the router of the same name on the other side, if that is live.
     counterparts: Vec<Option<RouterId>>,
-    arcs: OnceLock<ArcIndex>,
 }
 
 impl Side {
     /// Returns a side for each of `versions`. Only the packets of `followed` take covering routes.
     pub(super) fn create_sides(versions: &[Version], followed: &[Member], progress: &Progress) -> Vec<Self> {
         let networks = versions.iter().map(|(simulation, _)| simulation.model().network()).collect_vec();
-        let create_side = |(index, &(simulation, checks)): (usize, &Version)| {
+        let create_side = |(index, &(simulation, network_index)): (usize, &Version)| {
+            let checks = &network_index.checks;
             let destinations = followed.iter().filter_map(|member| member.get_destination(index));
             let simulations =
                 PacketClasses::add_covering_simulation(simulation, &checks.tree, destinations, None, progress);
@@ -40,22 +40,13 @@ impl Side {
                     .filter(|&router| other.is_router_live(router))
             };
             let routers = 0..networks[index].router_count() as RouterId;
-            Self {
-                checks: checks.clone(),
-                classes,
-                counterparts: routers.map(find_counterpart).collect(),
-                arcs: OnceLock::new(),
-            }
+            Self { index: network_index.clone(), classes, counterparts: routers.map(find_counterpart).collect() }
         };
         versions.iter().enumerate().map(create_side).collect()
     }
 
     pub(super) fn network(&self) -> &Network {
         self.classes.network()
-    }
-
-    pub(super) fn load_arcs(&self) -> &ArcIndex {
-        self.arcs.get_or_init(|| ArcIndex::new(self.network()))
     }
 
     pub(super) fn find_counterpart(&self, router: RouterId) -> Option<RouterId> {

@@ -2,18 +2,19 @@
 
 use super::failed_paths::PathTracker;
 use super::failed_side::FailedSide;
-use super::failures::{Case, list_former_groups, list_kind, match_failures};
 use super::groups::{Group, build_batches, list_destinations, retain_affected_destinations};
 use super::members::{list_members, list_removed_destinations, match_prefixes};
 use super::routes::list_paths;
 use super::side::{BASE, CHANGE, Side, Version};
-use crate::assertions::{AssertionOutputs, Checks, Violation};
+use crate::assertions::{AssertionOutputs, Violation};
 use crate::correspondence::PrefixCorrespondence;
 use crate::derivation::{derive_model, is_model_of};
 use crate::diff::{NEW, OLD};
 use crate::error::Result;
+use crate::failures::{Case, list_former_groups, list_kind, match_failures};
 use crate::forwarding::{Origin, PacketClasses};
 use crate::gate::{Exemptions, FindingCounter, PairSet};
+use crate::index::NetworkIndex;
 use crate::{Assertions, FailureKind, FindingKind, Progress};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
@@ -94,7 +95,7 @@ struct SurvivalChecker<'a> {
     /// The failures of the base that have several routers.
     base_groups: Vec<Case>,
     /// The base without the events in force, unless its policy needs them.
-    base_inventory: OnceLock<Option<(Arc<Model>, Checks)>>,
+    base_inventory: OnceLock<Option<(Arc<Model>, Arc<NetworkIndex>)>>,
     check_indexes: &'a [usize],
     exemptions: &'a Exemptions<'a>,
 }
@@ -138,7 +139,8 @@ impl<'a> SurvivalChecker<'a> {
         let failures = self.cases.iter().map(|case| &case.failure).collect();
         let (intact, classes) = (&self.sides[CHANGE], batch.iter().map(|group| group.class));
         let is_used = |&&index: &&usize| batch.iter().any(|group| group.checked_prefixes[index].is_some());
-        let checks = self.check_indexes.iter().filter(is_used).map(|&index| &intact.checks.items[index]).collect_vec();
+        let checks =
+            self.check_indexes.iter().filter(is_used).map(|&index| &intact.index.checks.items[index]).collect_vec();
         let is_checked = |&router: &RouterId| checks.iter().any(|check| check.is_router_checked[router as usize]);
         let watched = (0..intact.network().router_count() as RouterId).filter(is_checked).collect_vec();
         let mut side = FailedSide::for_routers(intact, classes, failures, Some(&watched));
@@ -237,8 +239,8 @@ impl<'a> SurvivalChecker<'a> {
         let (network, progress) = (model.network().without_events(), &Progress::default());
         let load_model = || {
             let model = derive_model(model, model.policy(), &network).ok()?;
-            let checks = Checks::new(&Assertions::default(), &RouterTable::new(&model), None);
-            Some((model, checks))
+            let index = NetworkIndex::load(&Assertions::default(), &model, None);
+            Some((model, index))
         };
         // A rayon call inside `get_or_init` could run another batch that waits for the same value.
         let inventory = model.network().has_events_in_force().then(|| {
@@ -249,9 +251,10 @@ impl<'a> SurvivalChecker<'a> {
         });
         let matches =
             group.members.iter().map(|member| find_covering_destinations(&network, member.pair.prefix).next());
-        let (Some(Some((model, checks))), Some(matches)) = (inventory, matches.collect::<Option<Vec<_>>>()) else {
+        let (Some(Some((model, index))), Some(matches)) = (inventory, matches.collect::<Option<Vec<_>>>()) else {
             return FixedBitSet::new();
         };
+        let checks = &index.checks;
         let destinations =
             matches.iter().flat_map(|&id| checks.tree.list_matches(id)).sorted_unstable().dedup().collect_vec();
         let simulations = vec![Simulation::converge(model.clone(), &destinations, progress)];
@@ -270,8 +273,9 @@ impl<'a> SurvivalChecker<'a> {
             return Vec::new();
         }
         let checks = self.check_indexes.iter().filter(|&&index| group.checked_prefixes[index].is_some());
-        let is_checked =
-            |router| checks.clone().any(|&index| side.intact.checks.items[index].is_router_checked[router as usize]);
+        let is_checked = |router| {
+            checks.clone().any(|&index| side.intact.index.checks.items[index].is_router_checked[router as usize])
+        };
         let mut routers = match tracker.locate_class(group.class) {
             Some(_) => tracker.list_affected_routers(group.class).collect_vec(),
             None => side.list_losing_routers(group.class).collect_vec(),
@@ -331,7 +335,8 @@ impl<'a> SurvivalChecker<'a> {
         (outage, routers): (Outage, &[RouterId]),
         outputs: &mut AssertionOutputs,
     ) {
-        let (checks, network, case) = (&side.intact.checks, side.intact.network(), &self.cases[outage.case_index]);
+        let (checks, network, case) =
+            (&side.intact.index.checks, side.intact.network(), &self.cases[outage.case_index]);
         let list_paths = &|router| {
             list_paths([&side.intact.get_forwarding(group.class), &side.get_forwarding(group.class)], router, true)
         };
@@ -349,7 +354,8 @@ impl<'a> SurvivalChecker<'a> {
             let routers =
                 routers.iter().copied().filter(|&router| checks.items[index].is_router_checked[router as usize]);
             let routers = routers.filter(|&router| {
-                let is_selected = |id: RouterId| self.sides[BASE].checks.items[index].is_router_checked[id as usize];
+                let is_selected =
+                    |id: RouterId| self.sides[BASE].index.checks.items[index].is_router_checked[id as usize];
                 side.intact.find_counterpart(router).is_some_and(is_selected) == was_selected
             });
             let (violations, mut counter) = (routers.map(Violation::new).collect_vec(), FindingCounter::default());

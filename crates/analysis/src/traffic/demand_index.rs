@@ -48,7 +48,7 @@ impl DemandIndex {
         let (demands, inventory, mut shares) = (source.demands()?, network.without_events(), Vec::new());
         for (&target, target_index) in demands.targets().iter().zip(0..) {
             let mut start = 0;
-            divide_target(target, inventory.find_destination(&target).is_some(), tree, |index, fraction| {
+            divide_target(target, &inventory, tree, |index, fraction| {
                 shares.push((index, Share { target_index, start, end: start + fraction }));
                 start += fraction;
             });
@@ -81,15 +81,36 @@ impl DemandIndex {
     }
 }
 
-/// Visits the index of each prefix that gets a part of the traffic to `target`, with that fraction. A destination of the
-/// inventory with packets of its own gets all of it. Any other target divides it evenly over its addresses.
-fn divide_target(target: IpNet, is_in_inventory: bool, tree: &PrefixTree, mut visit: impl FnMut(usize, u64)) {
-    let mut longer = tree.list_prefixes_within(target).peekable();
-    let own_index = longer.next_if(|&(_, prefix)| prefix == target).map(|(index, _)| index);
-    let longest_match = own_index.or_else(|| tree.find_longest_match(target));
-    if longer.peek().is_none() || own_index.is_some_and(|index| is_in_inventory && tree.has_packets[index]) {
+/// How the traffic to a target divides among the prefixes within it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Division {
+    /// There are none.
+    Undivided,
+    /// The target is a destination of the inventory, and its own packets are all of the traffic.
+    OwnPackets,
+    Even,
+}
+
+impl Division {
+    pub(crate) fn new(target: IpNet, inventory: &Network, tree: &PrefixTree) -> Self {
+        let mut longer = tree.list_prefixes_within(target).peekable();
+        let has_packets =
+            longer.next_if(|&(_, prefix)| prefix == target).is_some_and(|(index, _)| tree.has_packets[index]);
+        match longer.next() {
+            None => Self::Undivided,
+            Some(_) if has_packets && inventory.find_destination(&target).is_some() => Self::OwnPackets,
+            Some(_) => Self::Even,
+        }
+    }
+}
+
+/// Visits the index of each prefix that gets a part of the traffic to `target`, with that fraction.
+fn divide_target(target: IpNet, inventory: &Network, tree: &PrefixTree, mut visit: impl FnMut(usize, u64)) {
+    let longest_match = tree.find_longest_match(target);
+    if Division::new(target, inventory, tree) != Division::Even {
         return longest_match.into_iter().for_each(|index| visit(index, WHOLE));
     }
+    let longer = tree.list_prefixes_within(target).filter(|&(_, prefix)| prefix != target);
     let mut fractions = BTreeMap::from([(longest_match, WHOLE)]);
     for (index, prefix) in longer {
         let fraction = WHOLE.unbounded_shr(u32::from(prefix.prefix_len() - target.prefix_len()));

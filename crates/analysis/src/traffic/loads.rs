@@ -8,6 +8,9 @@ use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, io};
 
+/// A smaller difference of utilizations is an error of rounding, such as that of a division among parallel links.
+pub(crate) const UTILIZATION_TOLERANCE: f64 = 1e-7;
+
 /// The traffic of some slices. The router that learns over an arc sends the traffic of that arc.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Loads {
@@ -47,7 +50,11 @@ impl Loads {
     pub(crate) fn finish<'a>(&self, capacities: &'a [Option<Rate>]) -> LinkStates<'a> {
         let mut rates = vec![0; capacities.len()];
         for (&count, shared) in &self.rates {
-            shared.iter().for_each(|(arc, rate)| rates[arc as usize] += rate / Rate::from(count));
+            rates
+                .iter_mut()
+                .zip(shared.to_dense(0))
+                .filter(|&(_, rate)| rate != 0)
+                .for_each(|(sum, rate)| *sum += rate / Rate::from(count));
         }
         LinkStates { rates, capacities, delivered_rate: self.delivered_rate }
     }

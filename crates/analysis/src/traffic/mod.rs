@@ -4,7 +4,7 @@ mod demand_index;
 mod flows;
 mod loads;
 
-pub(crate) use demand_index::{DemandIndex, has_same_demands};
+pub(crate) use demand_index::{DemandIndex, Division, has_same_demands};
 pub(crate) use flows::Flows;
 pub use loads::write_loads_csv;
-pub(crate) use loads::{LinkStates, Loads};
+pub(crate) use loads::{LinkStates, Loads, UTILIZATION_TOLERANCE};

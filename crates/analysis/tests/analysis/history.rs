@@ -50,7 +50,7 @@ fn each_verdict_of_a_random_chain_equals_that_of_a_new_executor() {
                 let mut outputs = Slice::list_all(slice_count).into_iter().map(|slice| run_slice(slice).unwrap());
                 let mut merged = outputs.next().unwrap();
                 outputs.for_each(|output| merged.merge(output).unwrap());
-                normalize_dry_run(merged.finish(&job, &state.network).unwrap())
+                normalize_dry_run(merged.finish_against(&job, &state.network, base_network).unwrap())
             });
             assert_eq!(actual, expected, "{lines:?}");
         }

@@ -107,7 +107,7 @@ pub(crate) fn run_change([old_network, network]: [&Network; 2], job: &Job, slice
         .map(|slice| executor.run_slice_against(&state, old_network, job, slice, &Progress::default()).unwrap());
     let mut merged = outputs.next().unwrap();
     outputs.for_each(|output| merged.merge(output).unwrap());
-    normalize_dry_run(merged.finish(job, network).unwrap())
+    normalize_dry_run(merged.finish_against(job, network, old_network).unwrap())
 }
 
 /// Returns the path of every prefix at every live router. A prohibited one has an empty path.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use metaroute_analysis::{
-    Assertions, Job, JobOutput, JobReport, Overrides, Slice, SweepQuery, Task, validate_new_assertions,
+    Assertions, BaseEvaluator, Job, JobOutput, JobReport, Overrides, Slice, SweepQuery, Task, validate_new_assertions,
 };
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{Event, EventScript, Network};
@@ -34,6 +34,7 @@ pub struct Intent {
     /// The blobs of both networks, and `deployed_sources`.
     pub(super) blobs: BlobStore,
     warnings: Vec<String>,
+    base_evaluator: Arc<BaseEvaluator>,
 }
 
 /// Slices of a job, with everything that workers need to run them.
@@ -41,6 +42,8 @@ pub struct Intent {
 pub struct JobPlan {
     /// The job of `encoded_job`, without its policies.
     pub(super) job: Job,
+    /// Those policies, from which the causes of changed routes are found.
+    policies: Vec<Arc<Sources>>,
     pub encoded_job: EncodedJob,
     /// Every blob that the job needs.
     pub(super) blobs: BlobStore,
@@ -67,6 +70,7 @@ impl Intent {
             deployed_sources: Some((active.sources, policy)),
             blobs: state.blobs.select_blobs(active.network.list_blobs().chain([active.sources])),
             warnings: Vec::new(),
+            base_evaluator: Arc::default(),
         }))
     }
 
@@ -103,6 +107,7 @@ impl Intent {
             base_network: current.map(|current| current.network.clone()),
             deployed_sources: current.and_then(|current| current.deployed_sources.clone()),
             warnings: warning.into_iter().collect(),
+            base_evaluator: current.map(|current| current.base_evaluator.clone()).unwrap_or_default(),
             network,
             blobs,
         })
@@ -145,6 +150,7 @@ impl Intent {
     /// Plans `task` for `policy`, which the prover has accepted.
     pub fn plan_job(self: &Arc<Self>, policy: Arc<Sources>, task: Task) -> JobPlan {
         let (mut job, mut blobs) = (Job { policy, task }, self.blobs.clone());
+        let policies = job.sources_mut().map(|sources| sources.clone()).collect();
         let mut encoded_job = EncodedJob::new(&mut job, self.deployed_sources.as_ref(), &mut blobs);
         if let Some(base) = &self.base_reference {
             encoded_job.add_patch(base.inventory, self.reference.inventory, &mut blobs);
@@ -154,6 +160,7 @@ impl Intent {
             encoded_job,
             blobs,
             job,
+            policies,
             intent: self.clone(),
         }
     }
@@ -176,8 +183,20 @@ impl Intent {
 }
 
 impl JobPlan {
+    /// Finds the causes of the changed routes in the merged output of the slices, unless it has them.
+    pub fn explain_changes(&self, output: &mut JobOutput) -> ApiResult<()> {
+        let (Intent { network, base_network, base_evaluator, .. }, [policy, base]) =
+            (&*self.intent, &self.policies[..])
+        else {
+            return Ok(());
+        };
+        let networks = [base_network.as_ref().unwrap_or(network), network];
+        Ok(metaroute_policy::catch_panic(|| output.explain_changes([base, policy], networks, base_evaluator))??)
+    }
+
     /// Builds the report from the merged output of the slices.
-    pub fn finish_job(&self, output: JobOutput) -> ApiResult<JobReport> {
+    pub fn finish_job(&self, mut output: JobOutput) -> ApiResult<JobReport> {
+        self.explain_changes(&mut output)?;
         Ok(metaroute_policy::catch_panic(|| output.finish(&self.job, &self.intent.network))??)
     }
 

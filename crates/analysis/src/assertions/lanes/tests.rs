@@ -39,7 +39,11 @@ fn lanes_and_forest_find_equal_violations() {
     for_each_seed(20, |seed| {
         let rng = &mut create_rng(seed);
         let network = generate_network(rng);
-        let checks = Checks::new(&Assertions::parse("intent.txt", ASSERTIONS).unwrap(), &(&network).into(), None);
+        let checks = Checks::new(
+            &Assertions::parse("intent.txt", ASSERTIONS).unwrap(),
+            (&(&network).into(), None),
+            metaroute_selector::PrefixTree::new(network.prefixes()).into(),
+        );
         let (model, destinations) =
             (Model::new(policy.clone(), network.clone()).unwrap(), network.list_destinations().collect_vec());
         let simulation = Simulation::converge(model.into(), &destinations, &Progress::default());

@@ -3,7 +3,7 @@
 use super::GroupComparison;
 use crate::FindingKind;
 use crate::assertions::Violation;
-use crate::comparison::paths::PathCounts;
+use crate::comparison::counts::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
 use crate::forwarding::{Forwarding, Origin, Outcome, PathForest};
 use foldhash::{HashMap, HashSet};

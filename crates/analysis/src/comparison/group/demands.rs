@@ -1,8 +1,8 @@
 //! Follows the demands of one group from their old paths to their new ones.
 
 use super::GroupComparison;
+use crate::comparison::counts::{Accumulator, RateChanges};
 use crate::comparison::moved_demands::Move;
-use crate::comparison::paths::Accumulator;
 use crate::diff::{NEW, OLD, PrefixPair};
 use crate::forwarding::PathForest;
 use metaroute_network::{ArcId, Demand, Rate, RouterId};
@@ -53,10 +53,13 @@ impl GroupComparison<'_> {
         }
         let old_arcs =
             old_router.into_iter().flat_map(|router| old.list_arcs(router)).map(|arc| pair.match_arc(OLD, arc));
+        let mut ignored_rates = RateChanges::default();
+        let is_redivided = self.context.redivided_targets.contains(target_index as usize);
+        let rates = if is_redivided { &mut ignored_rates } else { &mut changes.rates };
         match (old_router.filter(|&router| old.is_delivered(router)), new.is_delivered(router)) {
             (None, false) => {}
-            (None, true) => changes.rates.newly_delivered += rate,
-            (Some(_), false) => changes.rates.newly_dropped += rate,
+            (None, true) => rates.newly_delivered += rate,
+            (Some(_), false) => rates.newly_dropped += rate,
             (Some(old_router), true) => {
                 if self.context.delay_index.is_some() {
                     counts.latency.by_rate.add_change([old.get_value(old_router), new.get_value(router)], rate);
@@ -65,7 +68,7 @@ impl GroupComparison<'_> {
                 if kept_fraction == 1.0 {
                     return;
                 }
-                changes.rates.moved += ((1.0 - kept_fraction) * rate as f64).round() as Rate;
+                rates.moved += ((1.0 - kept_fraction) * rate as f64).round() as Rate;
             }
         }
         if self.context.has_comparable_flows {

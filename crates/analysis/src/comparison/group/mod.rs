@@ -8,22 +8,51 @@ mod relations;
 mod sums;
 mod zones;
 
-use super::paths::{Accumulator, PathComparison, PathCounts};
+use super::context::PathComparison;
+use super::counts::{Accumulator, DemandChanges, PathCounts};
 use super::side::ClassSummary;
 use crate::FindingKind;
 use crate::assertions::{CheckResults, Checks, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, RouterPair};
-use crate::forwarding::{Forwarding, PathForest};
+use crate::forwarding::{Forwarding, PathForest, Zones};
 use crate::gate::{FindingCounter, PairSet};
 use crate::path::list_names;
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
 
+use crate::groups::Groups;
 use metaroute_engine::Selection;
 use metaroute_network::RouterId;
-pub(super) use zones::list_heads;
+use metaroute_policy::poll_cancellation;
+use rayon::prelude::*;
 
-pub(super) struct GroupComparison<'a> {
+/// Compares everything that depends on whole paths, one group of `prefixes` at a time.
+pub(super) fn compare_prefixes(context: &PathComparison, prefixes: &[PrefixPair]) -> (PathCounts, DemandChanges) {
+    let groups = Groups::new(prefixes, |prefix| [NEW, OLD].map(|side| context.classify_prefix(side, prefix)));
+    let create_accumulator = || {
+        let (counts, demand_changes) = Default::default();
+        Box::new(Accumulator {
+            forests: context.pair.networks.map(PathForest::new),
+            zones: Zones::new(context.pair.networks[NEW]),
+            counts,
+            demand_changes,
+        })
+    };
+    let accumulators = groups.par_iter().fold(create_accumulator, |mut accumulator, members| {
+        poll_cancellation();
+        GroupComparison::new(context, members).compare_paths(&mut accumulator);
+        accumulator
+    });
+    let results = accumulators.map(|accumulator| (accumulator.counts, accumulator.demand_changes));
+    let total = results.reduce_with(|(mut counts, mut demand_changes), other| {
+        counts.merge(other.0);
+        demand_changes.merge(other.1);
+        (counts, demand_changes)
+    });
+    total.unwrap_or_default()
+}
+
+struct GroupComparison<'a> {
     context: &'a PathComparison<'a>,
     /// In ascending order.
     members: &'a [PrefixPair],
@@ -33,7 +62,7 @@ pub(super) struct GroupComparison<'a> {
 }
 
 impl<'a> GroupComparison<'a> {
-    pub(super) fn new(context: &'a PathComparison<'a>, members: &'a [PrefixPair]) -> Self {
+    fn new(context: &'a PathComparison<'a>, members: &'a [PrefixPair]) -> Self {
         Self {
             context,
             members,
@@ -42,7 +71,7 @@ impl<'a> GroupComparison<'a> {
         }
     }
 
-    pub(super) fn compare_paths(&self, accumulator: &mut Accumulator) {
+    fn compare_paths(&self, accumulator: &mut Accumulator) {
         let PathComparison { pair, sides, .. } = self.context;
         let absent = ClassSummary::default();
         let summary = (self.members[0].destinations[OLD])
@@ -54,7 +83,7 @@ impl<'a> GroupComparison<'a> {
                 accumulator.forests[side].load_paths(&self.forwardings[side], &sides[side].all_routers);
             }
             let (checks, routers, forest) =
-                (&sides[OLD].state.checks, &sides[OLD].all_routers, &mut accumulator.forests[OLD]);
+                (&sides[OLD].index.checks, &sides[OLD].all_routers, &mut accumulator.forests[OLD]);
             let old_results = match self.has_same_checks() {
                 true => self.check_old_paths(summary, routers, forest),
                 // `summary` lacks the checks that only the change selects.
@@ -80,7 +109,7 @@ impl<'a> GroupComparison<'a> {
         }
         let violated: FixedBitSet = summary.violations.iter().rev().map(|violations| violations.check_index).collect();
         self.context.sides[OLD]
-            .state
+            .index
             .checks
             .find_violations(&self.forwardings[OLD], forest, routers, |index| violated.contains(index))
     }
@@ -112,7 +141,7 @@ impl<'a> GroupComparison<'a> {
         forest: &mut PathForest,
         counts: &mut PathCounts,
     ) {
-        let checks = &self.context.sides[NEW].state.checks;
+        let checks = &self.context.sides[NEW].index.checks;
         let results =
             checks.find_violations(&self.forwardings[NEW], forest, routers, |index| self.selected.contains(index));
         for (index, violations) in &results.violations {
@@ -129,7 +158,7 @@ impl<'a> GroupComparison<'a> {
         forest: &mut PathForest,
         counts: &mut PathCounts,
     ) {
-        let (checks, forwarding) = (&self.context.sides[NEW].state.checks, &self.forwardings[NEW]);
+        let (checks, forwarding) = (&self.context.sides[NEW].index.checks, &self.forwardings[NEW]);
         let covering = Forwarding { is_destination: !forwarding.tables.is_empty(), ..forwarding.clone() };
         forest.load_paths(&covering, routers);
         let results = checks.find_violations(&covering, forest, routers, |index| self.selected.contains(index));
@@ -166,7 +195,7 @@ impl<'a> GroupComparison<'a> {
     ) {
         if !prefixes.is_empty() && !violations.is_empty() {
             let kind = if check_index == Checks::LEAK_INDEX { FindingKind::Leak } else { FindingKind::Assertion };
-            let judges_packets = self.context.sides[NEW].state.checks.items[check_index].judges_packets;
+            let judges_packets = self.context.sides[NEW].index.checks.items[check_index].judges_packets;
             self.count_findings(
                 kind,
                 prefixes,
@@ -186,7 +215,7 @@ impl<'a> GroupComparison<'a> {
         counts: &mut PathCounts,
     ) {
         let Some(&prefix) = prefixes.first() else { return };
-        let judges_packets = self.context.sides[NEW].state.checks.items[check_index].judges_packets;
+        let judges_packets = self.context.sides[NEW].index.checks.items[check_index].judges_packets;
         let route = (prefix, self.context.pair.networks[NEW].get_router_name(worst.router));
         let counter = &mut counts.violations.get_counters(check_index).preexisting;
         counter.add_routes(prefixes.len() * router_count, worst.get_measured_value(), route, || {
@@ -196,7 +225,7 @@ impl<'a> GroupComparison<'a> {
 
     /// A router or prefix is selected if it is selected on either side, so an edit of the inventory cannot hide it.
     fn check_only_change(&self, check_index: usize, router_pairs: &[RouterPair], counts: &mut PathCounts) {
-        let (pair, checks) = (self.context.pair, self.context.sides.map(|side| &side.state.checks.items[check_index]));
+        let (pair, checks) = (self.context.pair, self.context.sides.map(|side| &side.index.checks.items[check_index]));
         let prefixes = self.select_members(|&PrefixPair { prefix, .. }| {
             checks.iter().any(|check| check.contains_prefix(prefix))
                 && !checks[NEW].get_exempt_prefixes().is_some_and(|list| list.contains(&prefix))

@@ -2,7 +2,7 @@
 
 use super::GroupComparison;
 use crate::assertions::{CheckResults, Checks, Violation};
-use crate::comparison::paths::PathCounts;
+use crate::comparison::counts::PathCounts;
 use crate::diff::NEW;
 use crate::forwarding::{Origin, PathForest};
 use itertools::Itertools;
@@ -17,7 +17,7 @@ impl GroupComparison<'_> {
         forest: &mut PathForest,
         counts: &mut PathCounts,
     ) {
-        let (pair, checks, [old, new]) = (self.context.pair, &self.context.sides[NEW].state.checks, &self.forwardings);
+        let (pair, checks, [old, new]) = (self.context.pair, &self.context.sides[NEW].index.checks, &self.forwardings);
         let was_upstream = |origin: Origin| {
             let router = pair.match_router(NEW, origin.router).filter(|_| old.is_destination);
             router.and_then(|router| old.tables[0].find_origin(router)).unwrap_or(origin).is_upstream

@@ -2,10 +2,10 @@
 
 use super::GroupComparison;
 use crate::assertions::{Checks, UNKNOWN_SUM, Violation};
-use crate::comparison::latency::get_region;
-use crate::comparison::paths::PathCounts;
+use crate::comparison::counts::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
 use crate::forwarding::PathForest;
+use crate::index::get_region;
 use crate::{LatencyIncrease, RouteExample};
 use itertools::Itertools;
 use metaroute_network::RouterId;
@@ -31,7 +31,7 @@ impl GroupComparison<'_> {
                         .collect_vec()
                 });
                 let (pair, sides) = (self.context.pair, self.context.sides);
-                let locate_arc = |side: usize, arc| (&*sides[side].state.checks, pair.networks[side], arc);
+                let locate_arc = |side: usize, arc| (&sides[side].index.checks, pair.networks[side], arc);
                 arcs.into_iter().any(|arc| {
                     pair.match_link(NEW, arc).is_none_or(|arc| !old_arcs.contains(&arc))
                         && !old_arcs.iter().any(|&old| {
@@ -60,7 +60,7 @@ impl GroupComparison<'_> {
         forests: &mut [PathForest; 2],
         counts: &mut PathCounts,
     ) {
-        let checks = self.context.sides.map(|side| &side.state.checks);
+        let checks = self.context.sides.map(|side| &side.index.checks);
         let mut measured_index = None;
         let mut measure_paths = |forests: &mut [PathForest; 2], index| {
             if measured_index.replace(index) != Some(index) {
@@ -104,7 +104,7 @@ impl GroupComparison<'_> {
     ) {
         let prefixes = self.select_members(|member| self.context.prefixes.has_packets(member));
         let Some(&prefix) = prefixes.first() else { return };
-        let (network, region_ids) = (self.context.pair.networks[NEW], &self.context.sides[NEW].state.region_ids);
+        let (network, region_ids) = (self.context.pair.networks[NEW], &self.context.sides[NEW].index.region_ids);
         let mut threshold = counts.latency.get_threshold();
         for (router, delays @ [old_delay_us, delay_us]) in self.list_changed_sums(delay_index, router_pairs, forests) {
             if delays.contains(&UNKNOWN_SUM) {

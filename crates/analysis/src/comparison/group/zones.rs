@@ -1,22 +1,21 @@
 //! Compares only the paths that change, and most of those without visiting them.
 //!
-//! A *head* is a router whose own match changes. The other routers of its *zone* reach it on the same path as before,
+//! The other routers of the *zone* of a [head](crate::comparison::heads) reach it on the same path as before,
 //! so their sums change by the same amount and their packets end where the head's do. If that cannot change any
 //! finding, the size of the zone is all that the reports need.
 
 use super::GroupComparison;
 use crate::assertions::{CheckDifference, Checks, Margins, UNKNOWN_SUM};
-use crate::comparison::paths::{Accumulator, PathCounts};
+use crate::comparison::counts::{Accumulator, PathCounts};
+use crate::comparison::heads::{MAX_VISITED_FRACTION, list_heads};
 use crate::comparison::side::{ClassSummary, ViolationSummary};
-use crate::diff::{NEW, OLD, SimulationPair};
-use crate::forwarding::{Forwarding, Origin};
+use crate::diff::{NEW, OLD};
+
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use metaroute_engine::Selection;
+
 use metaroute_network::RouterId;
 
-/// Visiting all routers is cheaper than visiting more than one in this many.
-const MAX_VISITED_FRACTION: usize = 3;
 /// Each `avoid` follows the paths of each head. With more checks than this, visiting the zones is cheaper.
 const MAX_ROUTER_CHECK_COUNT: usize = 16;
 
@@ -29,62 +28,10 @@ struct Shift {
     has_other_endpoint: bool,
 }
 
-/// Returns, in ascending order, the routers of the changed network that may have another match or that `difference` has.
-/// Returns `None` if they are too many, or if the origins or the owners differ.
-pub(in crate::comparison) fn list_heads(
-    pair: &SimulationPair,
-    difference: &CheckDifference,
-    [old, new]: &[Forwarding; 2],
-) -> Option<Vec<RouterId>> {
-    let has_same_origins = |old: &[Origin], new: &[Origin]| {
-        let translate_origin =
-            |origin: &Origin| Some(Origin { router: pair.match_router(OLD, origin.router)?, ..*origin });
-        std::ptr::eq(old, new) || old.iter().map(translate_origin).eq(new.iter().copied().map(Some))
-    };
-    if !has_same_origins(old.owner, new.owner) || !has_same_origins(old.candidates, new.candidates) {
-        return None;
-    }
-    let mut routers = difference.candidates.clone();
-    for views in old.tables.iter().zip_longest(&new.tables) {
-        let (old_view, view) = views.both().filter(|(old, new)| has_same_origins(old.origins, new.origins))?;
-        pair.append_changed_routers([old_view.table, view.table], &mut routers);
-        pair.append_rebalanced_routers([old_view.table, view.table], &mut routers);
-    }
-    if routers.len() > new.network.router_count() {
-        return None;
-    }
-    routers.sort_unstable();
-    routers.dedup();
-    // With one table and the same ids, each router that is listed has other members.
-    if !(pair.has_same_ids && new.tables.len() == 1 && difference.candidates.is_empty()) {
-        let has_same_match = |router: RouterId| {
-            let old_router =
-                pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router as usize))?;
-            let match_arc = |arc| pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc as usize));
-            let ((old_selection, had_route), (selection, has_route)) =
-                (old.find_match(old_router), new.find_match(router));
-            Some(
-                had_route == has_route
-                    && match (old_selection, selection) {
-                        (Selection::Learned(old_arc), Selection::Learned(arc)) => old
-                            .list_members(old_arc)
-                            .into_iter()
-                            .map(Some)
-                            .eq(new.list_members(arc).into_iter().map(match_arc)),
-                        // A router that originates may now originate another match, with another owner.
-                        selections => selections == (Selection::Prohibited, Selection::Prohibited),
-                    },
-            )
-        };
-        routers.retain(|&router| has_same_match(router) != Some(true));
-    }
-    (routers.len() <= new.network.router_count() / MAX_VISITED_FRACTION).then_some(routers)
-}
-
 impl GroupComparison<'_> {
     /// Returns `None`, and counts nothing, if all routers need a visit.
     pub(super) fn compare_zones(&self, summary: &ClassSummary, accumulator: &mut Accumulator) -> Option<()> {
-        let (pair, checks) = (self.context.pair, &self.context.sides[NEW].state.checks);
+        let (pair, checks) = (self.context.pair, &self.context.sides[NEW].index.checks);
 
         let difference = self.context.check_difference.as_ref().filter(|difference| {
             self.members.iter().all(|member| self.context.has_same_checks(member))
@@ -130,7 +77,7 @@ impl GroupComparison<'_> {
         accumulator: &mut Accumulator,
     ) -> Vec<Option<Shift>> {
         let (pair, forests, checks) =
-            (self.context.pair, &mut accumulator.forests, self.context.sides.map(|side| &*side.state.checks));
+            (self.context.pair, &mut accumulator.forests, self.context.sides.map(|side| &side.index.checks));
         forests[OLD].load_paths(
             &self.forwardings[OLD],
             &heads.iter().filter_map(|&head| pair.match_router(NEW, head)).collect_vec(),

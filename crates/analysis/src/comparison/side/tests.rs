@@ -2,7 +2,7 @@
 
 use super::*;
 
-use metaroute_engine::Selection;
+use metaroute_engine::{Model, Selection};
 use metaroute_network::Network;
 use metaroute_policy::{Sources, compile};
 use metaroute_testing::{create_rng, for_each_seed};
@@ -51,7 +51,7 @@ fn edit_makes_heads_only_of_the_routers_whose_members_change() {
         let [base, changed] = [action, &edited_action].map(|action| simulate_action(&network, action));
         let old = summarize_side(&base);
         let (new, pair) = (old.apply_policy(&changed, &Progress::default()), SimulationPair::new(&base, &changed));
-        let difference = CheckDifference::new(&pair, [&*old.state.checks; 2]).unwrap();
+        let difference = CheckDifference::new(&pair, [&old.index.checks; 2]).unwrap();
         for (prefix, expected) in [("10.1.0.0/16", listed_heads), ("10.2.0.0/16", &["n3"])] {
             let destination = network.find_destination(&prefix.parse().unwrap()).unwrap();
             let forwardings =
@@ -88,7 +88,8 @@ fn members_equal_those_of_an_evaluation_of_the_whole_path() {
         let (network, action) = (create_network(), generate_action(&mut create_rng(seed), 3));
         let simulation = simulate_action(&network, &action);
         let side = summarize_side(&simulation);
-        let (evaluator, program) = (side.classes.create_evaluator(), &simulation.model().policy().program);
+        let (evaluator, program) =
+            (crate::replay::PathEvaluator::new(simulation.model()), &simulation.model().policy().program);
         for destination in network.list_destinations() {
             let forwarding = side.classes.get_forwarding(Some(side.get_class(destination)), true);
             for &router in &side.all_routers {

@@ -36,9 +36,9 @@ fn edits_relation(networks: [&Network; 2]) -> bool {
 fn incremental_comparison_equals_one_from_empty_tables() {
     let (assertions, progress) = (Assertions::parse("intent.txt", ASSERTIONS).unwrap(), &Progress::default());
     let compare = |base: Option<&Base>, changed: &Simulation| {
-        compare_simulations(base, changed, &assertions, &Overrides::default(), progress)
-            .unwrap()
-            .finish(&assertions, changed.model().network())
+        let mut output = compare_simulations(base, changed, &assertions, &Overrides::default(), progress).unwrap();
+        base.iter().for_each(|base| output.explain_changes([base.simulation().model(), changed.model()]));
+        output.finish(&assertions, changed.model().network())
     };
     for_each_seed(48, |seed| {
         let mut sequence = EditSequence::new(seed);

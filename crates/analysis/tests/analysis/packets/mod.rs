@@ -21,9 +21,12 @@ use std::sync::Arc;
 
 type State<'a> = (&'a Network, &'a Arc<Sources>);
 
-fn converge_state((network, sources): State, destinations: &[u32]) -> Simulation {
-    let model = Model::new(Arc::new(compile(sources).unwrap()), network.clone()).unwrap();
-    Simulation::converge(Arc::new(model), destinations, &Progress::default())
+fn build_model((network, sources): State) -> Model {
+    Model::new(Arc::new(compile(sources).unwrap()), network.clone()).unwrap()
+}
+
+fn converge_state(state: State, destinations: &[u32]) -> Simulation {
+    Simulation::converge(Arc::new(build_model(state)), destinations, &Progress::default())
 }
 
 /// Compares in `count` slices that separate neighboring prefixes. Each base has judged other input before, so a
@@ -55,6 +58,9 @@ fn compare_states(
     });
     let mut merged = outputs.next().unwrap();
     outputs.for_each(|output| merged.merge(output));
+    if let Some(base) = base {
+        merged.explain_changes([&build_model(base), &build_model(changed)]);
+    }
     merged.finish(&assertions, changed.0)
 }
 

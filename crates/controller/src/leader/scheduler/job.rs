@@ -335,7 +335,14 @@ impl ScheduledJob {
             return None;
         }
         self.is_merging = true;
-        Some(MergeTask { rank: self.rank, output: self.output.take(), results: std::mem::take(&mut self.unmerged) })
+        let (completed_count, total_count) = self.get_progress();
+        let is_rollout_complete = completed_count == total_count && matches!(self.owner, Owner::Rollout(_));
+        Some(MergeTask {
+            rank: self.rank,
+            output: self.output.take(),
+            results: std::mem::take(&mut self.unmerged),
+            completed_plan: is_rollout_complete.then(|| JobPlan::clone(&self.plan)),
+        })
     }
 
     /// Returns the output of the job, if `output` includes every result.

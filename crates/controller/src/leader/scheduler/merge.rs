@@ -9,7 +9,7 @@ use metaroute_protocol::Bytes;
 use rayon::prelude::*;
 
 use super::Rank;
-use crate::leader::Input;
+use crate::leader::{Input, JobPlan};
 
 /// An encoded [`JobOutput`], with the time of its arrival.
 pub(super) type TaskResult = (Duration, Bytes);
@@ -21,6 +21,8 @@ pub struct MergeTask {
     pub(super) output: Option<JobOutput>,
     /// At least one.
     pub(super) results: Vec<TaskResult>,
+    /// The plan of a rollout's dry run, if these are its last results. Their causes are then found here too.
+    pub(super) completed_plan: Option<JobPlan>,
 }
 
 /// The result of a [`MergeTask`].
@@ -41,7 +43,9 @@ impl MergeTask {
             Ok(output)
         };
         let outputs = self.output.into_par_iter().map(Ok).chain(self.results.into_par_iter().map(decode_result));
-        let output = outputs.try_reduce_with(merge_pair).expect("a merge has a result");
+        let output = outputs.try_reduce_with(merge_pair).expect("a merge has a result").and_then(|mut output| {
+            self.completed_plan.iter().try_for_each(|plan| plan.explain_changes(&mut output)).map(|()| output)
+        });
         Input::Merged(MergedOutput { rank: self.rank, output })
     }
 }

@@ -129,6 +129,6 @@ impl LocalRunner {
             }
             Ok(())
         })?;
-        Ok(merged.expect("a job has at least one slice").finish(job, self.network())?)
+        Ok(merged.expect("a job has at least one slice").finish_against(job, self.network(), &self.base_network)?)
     }
 }

@@ -1,63 +1,17 @@
-//! Compares everything that depends on whole paths, one group of prefixes at a time.
+//! What the comparisons of all groups of prefixes share.
 
-use super::group::GroupComparison;
-use super::latency::LatencyCounts;
-use super::reassignment::Reassignments;
+use super::redivision::list_redivided_targets;
 use super::side::Side;
-use super::traffic::DemandChanges;
-use crate::assertions::{AssertionOutputs, CheckDifference, Checks};
+use crate::assertions::{CheckDifference, Checks};
 use crate::correspondence::PrefixCorrespondence;
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair};
-use crate::forwarding::{Forwarding, PacketClassId, PathForest, Zones};
-use crate::gate::{Exemptions, FindingCounter};
-use crate::groups::Groups;
+use crate::forwarding::{Forwarding, PacketClassId};
+use crate::gate::Exemptions;
+use crate::traffic::DemandIndex;
+use fixedbitset::FixedBitSet;
+use itertools::Itertools;
 use std::sync::{Arc, OnceLock};
 
-use crate::traffic::DemandIndex;
-
-use itertools::Itertools;
-use metaroute_policy::poll_cancellation;
-use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
-
-/// Sums over (prefix, router) pairs.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct PathCounts {
-    pub(super) violations: AssertionOutputs,
-    pub(super) lost: FindingCounter,
-    /// The pairs whose packets are no longer delivered, other than those of `lost`.
-    pub(super) dropped: FindingCounter,
-    pub(super) diverted: FindingCounter,
-    pub(super) reassigned: Reassignments,
-    pub(super) base_leak_count: u64,
-    pub(super) origin_changed_count: u64,
-    pub(super) unreachable_count: u64,
-    pub(super) latency: LatencyCounts,
-}
-
-impl PathCounts {
-    pub(super) fn merge(&mut self, other: Self) {
-        self.violations.merge(other.violations);
-        self.lost.merge(other.lost);
-        self.dropped.merge(other.dropped);
-        self.diverted.merge(other.diverted);
-        self.reassigned.merge(other.reassigned);
-        self.base_leak_count += other.base_leak_count;
-        self.origin_changed_count += other.origin_changed_count;
-        self.unreachable_count += other.unreachable_count;
-        self.latency.merge(other.latency);
-    }
-}
-
-/// The state of one task of the thread pool.
-pub(super) struct Accumulator {
-    pub(super) forests: [PathForest; 2],
-    pub(super) zones: Zones,
-    pub(super) counts: PathCounts,
-    pub(super) demand_changes: DemandChanges,
-}
-
-/// What the comparisons of all groups share.
 pub(super) struct PathComparison<'a> {
     pub(super) pair: &'a SimulationPair<'a>,
     pub(super) sides: [&'a Side; 2],
@@ -77,6 +31,8 @@ pub(super) struct PathComparison<'a> {
     /// The demands of the changed network by the prefixes of both sides, if those differ.
     merged_demand_index: Option<DemandIndex>,
     base_demand_index: OnceLock<Option<DemandIndex>>,
+    /// The targets of the demands that the sides divide differently.
+    pub(super) redivided_targets: FixedBitSet,
     pub(super) has_comparable_flows: bool,
     /// The index of the measure of delay, if both sides have delays.
     pub(super) delay_index: Option<usize>,
@@ -84,7 +40,7 @@ pub(super) struct PathComparison<'a> {
 
 impl<'a> PathComparison<'a> {
     pub(super) fn new(pair: &'a SimulationPair<'a>, sides: [&'a Side; 2], exemptions: &'a Exemptions<'a>) -> Self {
-        let [old, new] = sides.map(|side| &*side.state.checks);
+        let [old, new] = sides.map(|side| &side.index.checks);
         let prefixes = PrefixCorrespondence::new(pair.networks, [old, new]);
         let network = pair.networks[NEW];
         Self {
@@ -101,36 +57,16 @@ impl<'a> PathComparison<'a> {
                 .merged_tree
                 .as_ref()
                 .and_then(|tree| DemandIndex::new(network, network, tree)),
+            redivided_targets: prefixes
+                .merged_tree
+                .as_ref()
+                .map(|tree| list_redivided_targets(sides, tree))
+                .unwrap_or_default(),
             prefixes,
             base_demand_index: OnceLock::new(),
             has_comparable_flows: sides[NEW].has_comparable_flows(sides[OLD]),
             delay_index: old.delay_index.and(new.delay_index),
         }
-    }
-
-    pub(super) fn compare_prefixes(&self, prefixes: &[PrefixPair]) -> (PathCounts, DemandChanges) {
-        let groups = Groups::new(prefixes, |prefix| [NEW, OLD].map(|side| self.classify_prefix(side, prefix)));
-        let create_accumulator = || {
-            let (counts, demand_changes) = Default::default();
-            Box::new(Accumulator {
-                forests: self.pair.networks.map(PathForest::new),
-                zones: Zones::new(self.pair.networks[NEW]),
-                counts,
-                demand_changes,
-            })
-        };
-        let accumulators = groups.par_iter().fold(create_accumulator, |mut accumulator, members| {
-            poll_cancellation();
-            GroupComparison::new(self, members).compare_paths(&mut accumulator);
-            accumulator
-        });
-        let results = accumulators.map(|accumulator| (accumulator.counts, accumulator.demand_changes));
-        let total = results.reduce_with(|(mut counts, mut demand_changes), other| {
-            counts.merge(other.0);
-            demand_changes.merge(other.1);
-            (counts, demand_changes)
-        });
-        total.unwrap_or_default()
     }
 
     /// Returns the packet class of the longest match of `prefix` on `side`, and whether that is `prefix` itself.
@@ -150,12 +86,12 @@ impl<'a> PathComparison<'a> {
     /// Returns whether equal prefix lists select `prefix` on both sides or on neither.
     pub(super) fn has_same_checks(&self, prefix: &PrefixPair) -> bool {
         let list_selectors = |side: usize| {
-            let (checks, destination) = (&self.sides[side].state.checks, prefix.destinations[side]?);
+            let (checks, destination) = (&self.sides[side].index.checks, prefix.destinations[side]?);
             let prefixes =
                 checks.list_represented_destinations(destination).map(|id| self.pair.networks[side].get_prefix(id));
             Some((checks.tree.has_packets[destination as usize], prefixes.collect::<smallvec::SmallVec<[_; 2]>>()))
         };
-        Arc::ptr_eq(&self.sides[OLD].state, &self.sides[NEW].state) || list_selectors(OLD) == list_selectors(NEW)
+        Arc::ptr_eq(&self.sides[OLD].index, &self.sides[NEW].index) || list_selectors(OLD) == list_selectors(NEW)
     }
 
     /// As [`Self::get_demand_index`], for the demands of the base.
@@ -166,6 +102,6 @@ impl<'a> PathComparison<'a> {
 
     /// Returns the demands of the changed network by [`PrefixCorrespondence::find_tree_index`].
     pub(super) fn get_demand_index(&self) -> Option<&DemandIndex> {
-        self.merged_demand_index.as_ref().or(self.sides[NEW].state.demand_index.as_ref())
+        self.merged_demand_index.as_ref().or(self.sides[NEW].index.demands.as_deref())
     }
 }

@@ -19,9 +19,9 @@ const SLICE_FAILED_LINK_COUNT: usize = 20_000;
 const MAX_PAIRED_LINK_COUNT: usize = 1000;
 
 /// One failure of a sweep. `failure.routers` is sorted.
-pub(super) struct Case {
-    pub(super) kind: FailureKind,
-    pub(super) failure: Failure,
+pub(crate) struct Case {
+    pub(crate) kind: FailureKind,
+    pub(crate) failure: Failure,
     /// The router, region or shared-risk group. Links have no name of their own.
     name: Option<String>,
 }
@@ -51,7 +51,7 @@ fn list_kinds(query: &SweepQuery) -> impl Iterator<Item = FailureKind> {
     FailureKind::ALL.into_iter().filter(move |kind| selects_all || query.kinds.contains(kind))
 }
 
-pub(super) fn list_cases(table: &RouterTable, query: &SweepQuery) -> Result<Vec<Case>> {
+pub(crate) fn list_cases(table: &RouterTable, query: &SweepQuery) -> Result<Vec<Case>> {
     if let Some(message) = list_missing_groups(table.network, &query.kinds).next() {
         return Err(AnalysisError::Input(message));
     }
@@ -96,7 +96,7 @@ fn list_live_links(network: &Network) -> impl Iterator<Item = LinkId> {
 }
 
 /// Returns the single failures of `kind` among the links that are up and the live routers.
-pub(super) fn list_kind(&RouterTable { network, ref types }: &RouterTable, kind: FailureKind) -> Vec<Case> {
+pub(crate) fn list_kind(&RouterTable { network, ref types }: &RouterTable, kind: FailureKind) -> Vec<Case> {
     let routers = (0..network.router_count() as RouterId).filter(|&router| network.is_router_live(router));
     let group_routers = |column| {
         let mut groups = BTreeMap::new();
@@ -156,7 +156,7 @@ fn select_paired_links(&RouterTable { network, ref types }: &RouterTable, query:
 }
 
 /// Returns the failure in `base` that corresponds to each of `cases`. What `base` lacks does not fail there.
-pub(super) fn match_failures(
+pub(crate) fn match_failures(
     cases: &[Case],
     &RouterTable { network, ref types }: &RouterTable,
     base: &Network,
@@ -181,7 +181,7 @@ pub(super) fn match_failures(
 
 /// Returns each region or shared-risk group of `base` whose members differ in `network`, as a failure of its former
 /// members in `network` and as the failure of `base`.
-pub(super) fn list_former_groups(kinds: &[FailureKind], table: &RouterTable, base: &Network) -> Vec<(Case, Failure)> {
+pub(crate) fn list_former_groups(kinds: &[FailureKind], table: &RouterTable, base: &Network) -> Vec<(Case, Failure)> {
     let (network, base_table) = (table.network, RouterTable { network: base, types: table.types.clone() });
     let kinds = kinds.iter().filter(|kind| {
         matches!(kind, FailureKind::Region | FailureKind::Srlg) && !network.shares_attributes_with(base)
@@ -209,7 +209,7 @@ impl Case {
         Self { kind, failure: Failure { links, routers: Vec::new() }, name }
     }
 
-    pub(super) fn format_name(&self, network: &Network) -> String {
+    pub(crate) fn format_name(&self, network: &Network) -> String {
         let format_link = |&link: &LinkId| match identify_arc(network, 2 * link) {
             (names, _, 1) => names.join(" "),
             (names, index, count) => format!("{} (link {} of {count})", names.join(" "), index + 1),

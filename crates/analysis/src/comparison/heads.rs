@@ -1,0 +1,63 @@
+//! The *heads* of a change: the routers whose own match changes. Every changed path contains one.
+
+use crate::assertions::CheckDifference;
+use crate::diff::{NEW, OLD, SimulationPair};
+use crate::forwarding::{Forwarding, Origin};
+use itertools::Itertools;
+use metaroute_engine::Selection;
+use metaroute_network::RouterId;
+
+/// Visiting all routers is cheaper than visiting more than one in this many.
+pub(super) const MAX_VISITED_FRACTION: usize = 3;
+
+/// Returns, in ascending order, the routers of the changed network that may have another match or that `difference` has.
+/// Returns `None` if they are too many, or if the origins or the owners differ.
+pub(super) fn list_heads(
+    pair: &SimulationPair,
+    difference: &CheckDifference,
+    [old, new]: &[Forwarding; 2],
+) -> Option<Vec<RouterId>> {
+    let has_same_origins = |old: &[Origin], new: &[Origin]| {
+        let translate_origin =
+            |origin: &Origin| Some(Origin { router: pair.match_router(OLD, origin.router)?, ..*origin });
+        std::ptr::eq(old, new) || old.iter().map(translate_origin).eq(new.iter().copied().map(Some))
+    };
+    if !has_same_origins(old.owner, new.owner) || !has_same_origins(old.candidates, new.candidates) {
+        return None;
+    }
+    let mut routers = difference.candidates.clone();
+    for views in old.tables.iter().zip_longest(&new.tables) {
+        let (old_view, view) = views.both().filter(|(old, new)| has_same_origins(old.origins, new.origins))?;
+        pair.append_changed_routers([old_view.table, view.table], &mut routers);
+        pair.append_rebalanced_routers([old_view.table, view.table], &mut routers);
+    }
+    if routers.len() > new.network.router_count() {
+        return None;
+    }
+    routers.sort_unstable();
+    routers.dedup();
+    // With one table and the same ids, each router that is listed has other members.
+    if !(pair.has_same_ids && new.tables.len() == 1 && difference.candidates.is_empty()) {
+        let has_same_match = |router: RouterId| {
+            let old_router =
+                pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router as usize))?;
+            let match_arc = |arc| pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc as usize));
+            let ((old_selection, had_route), (selection, has_route)) =
+                (old.find_match(old_router), new.find_match(router));
+            Some(
+                had_route == has_route
+                    && match (old_selection, selection) {
+                        (Selection::Learned(old_arc), Selection::Learned(arc)) => old
+                            .list_members(old_arc)
+                            .into_iter()
+                            .map(Some)
+                            .eq(new.list_members(arc).into_iter().map(match_arc)),
+                        // A router that originates may now originate another match, with another owner.
+                        selections => selections == (Selection::Prohibited, Selection::Prohibited),
+                    },
+            )
+        };
+        routers.retain(|&router| has_same_match(router) != Some(true));
+    }
+    (routers.len() <= new.network.router_count() / MAX_VISITED_FRACTION).then_some(routers)
+}

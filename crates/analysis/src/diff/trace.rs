@@ -1,0 +1,86 @@
+//! The paths from which the cause of a route change follows. A slice only traces them, and evaluates no policy.
+
+use super::pair::{NEW, OLD, SimulationPair};
+use crate::forwarding::PacketClasses;
+use crate::path::Path;
+use ipnet::IpNet;
+use metaroute_engine::{Selection, Table};
+use metaroute_network::RouterId;
+use serde::{Deserialize, Serialize};
+
+/// The most routers at which the cause of one change is sought.
+const MAX_STEP_COUNT: usize = 6;
+
+/// A changed route to `prefix`, and the changes that may have caused it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ChangeTrace {
+    pub(super) prefix: IpNet,
+    /// The old and the new path of the route, then those of a changed router on one of these, and so on.
+    pub(super) steps: Vec<[Option<Path>; 2]>,
+}
+
+pub(crate) struct ChangeTracer<'a> {
+    pub(crate) pair: &'a SimulationPair<'a>,
+    pub(crate) classes: [&'a PacketClasses; 2],
+}
+
+impl ChangeTracer<'_> {
+    fn find_routes(&self, prefix: IpNet) -> Routes<'_> {
+        let find_table =
+            |side: usize| self.classes[side].find_table(self.pair.networks[side].find_destination(&prefix)?);
+        Routes { pair: self.pair, prefix, tables: [OLD, NEW].map(find_table) }
+    }
+
+    /// `router` is an id in the changed network.
+    pub(crate) fn trace_route(&self, prefix: IpNet, router: RouterId) -> ChangeTrace {
+        self.find_routes(prefix).trace_change(router)
+    }
+
+    /// Traces the longest match of `prefix` that has changed at `router`.
+    pub(crate) fn trace_packets(&self, prefix: IpNet, router: RouterId) -> Option<ChangeTrace> {
+        let mut matches = std::iter::successors(Some(prefix), IpNet::supernet).map(|prefix| self.find_routes(prefix));
+        matches.find(|routes| routes.has_changed(router)).map(|routes| routes.trace_change(router))
+    }
+}
+
+/// The routes to one prefix on both sides. A `router` with no `side` is an id in the changed network.
+struct Routes<'a> {
+    pair: &'a SimulationPair<'a>,
+    prefix: IpNet,
+    tables: [Option<&'a Table>; 2],
+}
+
+impl Routes<'_> {
+    fn get_selection(&self, side: usize, router: RouterId) -> Selection {
+        self.tables[side].map_or(Selection::Prohibited, |table| table.get_selection(router))
+    }
+
+    fn has_changed(&self, router: RouterId) -> bool {
+        let old = self.pair.match_router(NEW, router).and_then(|router| match self.get_selection(OLD, router) {
+            Selection::Learned(arc) => self.pair.match_arc(OLD, arc).map(Selection::Learned),
+            selection => Some(selection),
+        });
+        old != Some(self.get_selection(NEW, router))
+    }
+
+    /// Each step continues at the changed router that is nearest to the origin.
+    fn trace_change(&self, router: RouterId) -> ChangeTrace {
+        let (mut visited, mut steps, mut next) = (Vec::new(), Vec::new(), Some(router));
+        while let Some(router) = next.filter(|_| steps.len() < MAX_STEP_COUNT) {
+            visited.push(router);
+            let routers = [self.pair.match_router(NEW, router), Some(router)];
+            let paths = [OLD, NEW].map(|side| {
+                Path::trace(self.pair.networks[side], routers[side]?, |router| self.get_selection(side, router))
+            });
+            let list_routers = |side: usize| {
+                paths[side].iter().flat_map(move |path| path.list_routers(self.pair.networks[side]).rev())
+            };
+            let old_routers = list_routers(OLD).filter_map(|router| self.pair.match_router(OLD, router));
+            next = old_routers
+                .chain(list_routers(NEW))
+                .find(|router| self.has_changed(*router) && !visited.contains(router));
+            steps.push(paths);
+        }
+        ChangeTrace { prefix: self.prefix, steps }
+    }
+}
