@@ -1,7 +1,9 @@
 //! Commands finish while events arrive faster than the network converges.
 
 use crate::{common::*, fixture::*};
-use std::{fs, process::Stdio, thread, time::Duration};
+use itertools::Itertools;
+use serde_json::{Value, json};
+use std::{fs, io::Write, process::Stdio, thread, time::Duration};
 
 #[test]
 fn a_rollout_and_an_audit_finish_while_a_link_changes_state_ten_times_a_second() {
@@ -26,4 +28,37 @@ fn a_rollout_and_an_audit_finish_while_a_link_changes_state_ten_times_a_second()
     injections.iter_mut().for_each(|injection| assert_eq!(injection.wait().unwrap().code(), Some(0)));
     cluster.run_json(0, &[&"inject", &"--reset"]);
     cluster.wait_for_routes("delay-first", 2);
+}
+
+#[test]
+fn a_stream_is_stored_as_it_arrives_and_up_to_its_first_invalid_line() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let routers = fs::read_to_string(cluster.network.path().join("routers.csv")).unwrap();
+    let names = routers.lines().skip(1).map(|row| row.split(',').next().unwrap()).sorted();
+    let crashes = names.map(|name| format!("router-crash {name}")).take(9).collect_vec();
+    let list_events = || cluster.run_json(0, &[&"status"])["events"].clone();
+    let start_stream = || {
+        let mut command = create_command(&[&"inject", &"-", &"--json", &"--cluster", &cluster.directory.path()]);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
+    };
+
+    let mut stream = start_stream();
+    write!(stream.stdin.as_mut().unwrap(), "\u{feff}# feed\r\n{}\r\n", crashes[0]).unwrap();
+    wait_until(|| list_events() == json!(crashes[..1]));
+    write!(stream.stdin.as_mut().unwrap(), "{}", crashes[1]).unwrap();
+    let output = stream.wait_with_output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &report["phases"][0]["converged"]), (Some(0), &json!(true)));
+    assert_eq!(list_events(), json!(crashes[..2]));
+
+    for (index, (line, cause)) in [("router-crash x", "unknown router"), ("wait", "only in a file")].iter().enumerate()
+    {
+        let (mut stream, end) = (start_stream(), 5 + 3 * index);
+        writeln!(stream.stdin.as_mut().unwrap(), "{}\n{line}\n{}", crashes[end - 3..end].join("\n"), crashes[8])
+            .unwrap();
+        let output = stream.wait_with_output().unwrap();
+        let report = String::from_utf8(output.stdout).unwrap();
+        assert!(report.contains("before line 4 is stored") && report.contains(cause), "{report}");
+        assert_eq!((output.status.code(), list_events()), (Some(2), json!(crashes[..end])));
+    }
 }

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// The events to apply
+    /// The events to apply; `-` applies each line of standard input as it arrives
     #[arg(required_unless_present = "reset", conflicts_with = "reset")]
     events_file: Option<PathBuf>,
     /// Undo all events
@@ -59,6 +59,9 @@ impl Arguments {
     }
 
     fn apply_events(&self) -> anyhow::Result<Report> {
+        if self.events_file.as_deref() == Some("-".as_ref()) {
+            return self.apply_stream();
+        }
         let script = self.events_file.as_deref().map(super::verify::load_event_script).transpose()?;
         let client = self.cluster.connect("Inject")?;
         let mut report = Report::default();
@@ -90,6 +93,15 @@ impl Arguments {
             report.error = Some(format!("{summary}, because its rollout was refused: {error}"));
             break;
         }
+        Ok(report)
+    }
+
+    /// Waits for convergence at the end of the input.
+    fn apply_stream(&self) -> anyhow::Result<Report> {
+        let (client, mut report) = (self.cluster.connect("Inject")?, Report::default());
+        super::event_stream::store_stream(&client, &self.create_batch())?;
+        client.get_timer().start_phase();
+        report.send_batch(&client, &self.create_batch())?;
         Ok(report)
     }
 

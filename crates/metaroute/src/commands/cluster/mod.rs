@@ -5,6 +5,7 @@ mod backup;
 mod checkout;
 mod connection;
 mod demo;
+mod event_stream;
 mod history;
 mod hosts;
 mod inject;
