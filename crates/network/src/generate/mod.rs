@@ -3,6 +3,7 @@
 mod demands;
 mod destinations;
 mod events;
+mod overlaps;
 mod topology;
 
 use crate::NetworkFiles;

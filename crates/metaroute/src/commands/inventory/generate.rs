@@ -11,6 +11,9 @@ pub(crate) struct Arguments {
     output_directory: OutputDirectory,
     #[command(flatten)]
     size: SizeArguments,
+    /// Add a link parallel to one in 12, and an aggregate for every 64 prefixes
+    #[arg(long)]
+    overlaps: bool,
 }
 
 /// The flags that choose a generated network.
@@ -44,10 +47,13 @@ impl SizeArguments {
 
 impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<()> {
-        let Self { output_directory, size } = self;
+        let Self { output_directory, size, overlaps } = self;
         let options = size.to_options();
         let progress = start_progress("Generating", None);
-        let generated = generate_network(options)?;
+        let mut generated = generate_network(options)?;
+        if overlaps {
+            generated.add_overlaps();
+        }
         let summary = NetworkSummary::new(&output_directory.path, &generated.files, options.region_count)?;
         output_directory.write_files(generated.list_files().into_iter())?;
         drop(progress);
