@@ -34,9 +34,9 @@ use std::cell::OnceCell;
 pub(crate) use utilization::UtilizationLimit;
 
 /// Each assertion can cost a pass over all routes.
-const MAX_ASSERTION_COUNT: usize = 1000;
+const MAX_ASSERTION_COUNT: usize = 10_000;
 /// The size of an assertions file, which each job carries to every worker.
-const MAX_FILE_BYTES: usize = 8 << 20;
+const MAX_FILE_BYTES: usize = 16 << 20;
 
 /// A parsed assertions file. The default has no assertions.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -116,7 +116,7 @@ fn invalid_or_vacuous_assertion_is_refused_with_its_line() {
             .to_string();
         assert!(message.starts_with("intent.txt:2: ") && message.contains(expected), "{text}: {message}");
     }
-    for (line_count, expected) in [(1001, "more than 1000"), (1 << 20, "exceeds 8 MiB")] {
+    for (line_count, expected) in [(10_001, "more than 10000"), (2 << 20, "exceeds 16 MiB")] {
         let message = Assertions::parse("intent.txt", &"reachable\n".repeat(line_count)).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
