@@ -157,24 +157,18 @@ impl Executor {
                     base.as_ref().filter(|_| query.compare || assertions.needs_base()).map(converge_base).transpose();
                 let base = base?;
                 let base_simulation = base.as_ref().map(|base| &base.simulation);
-                let mut output = sweep_slice(
+                let output = sweep_slice(
                     &simulation,
                     base_simulation,
                     FailureScope::Slice(failure_slice),
                     (query, assertions),
                     progress,
                 )?;
-                if failure_slice.index == 0 && !assertions.is_empty() {
-                    let intact = output.intact.insert(compare_simulations(
-                        base.as_ref(),
-                        &simulation,
-                        assertions,
-                        &Default::default(),
-                        progress,
-                    )?);
-                    intact.discard_diff_details();
-                }
-                TaskOutput::Sweep(output.into())
+                let compare =
+                    || compare_simulations(base.as_ref(), &simulation, assertions, &Default::default(), progress);
+                let mut intact = (failure_slice.index == 0 && !assertions.is_empty()).then(compare).transpose()?;
+                intact.iter_mut().for_each(|intact| intact.discard_diff_details());
+                TaskOutput::Sweep(output.into(), intact.map(Box::new))
             }
             Task::FullDiff { base, filter } => {
                 let destinations = self.list_destinations(state, &filter.prefixes, slices)?;

@@ -1,9 +1,10 @@
 //! Jobs, their division into slices, and the merging of the slices' outputs.
 
+use crate::comparison::ComparisonOutput;
 use crate::diff::DiffRows;
 use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
-use crate::sweep::{SweepOutput, count_sweep_slices};
+use crate::sweep::{SweepOutput, count_sweep_slices, merge_option};
 use crate::{
     Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SliceTimings, SweepQuery,
     SweepReport,
@@ -97,7 +98,8 @@ pub struct JobOutput(pub(crate) Box<TaskOutput>, Timings, Option<SliceTimings>);
 pub(crate) enum TaskOutput {
     DryRun(DryRunOutput),
     Explain(Explanation),
-    Sweep(Box<SweepOutput>),
+    /// The failures, and the assertions with no failure.
+    Sweep(Box<SweepOutput>, Option<Box<ComparisonOutput>>),
     FullDiff(DiffRows),
     /// The digest of the slice's routes.
     Recheck(u64),
@@ -154,7 +156,10 @@ impl JobOutput {
         self.1 = other.1;
         match (&mut *self.0, *other.0) {
             (TaskOutput::DryRun(output), TaskOutput::DryRun(other)) => output.merge(other),
-            (TaskOutput::Sweep(output), TaskOutput::Sweep(other)) => output.merge(*other),
+            (TaskOutput::Sweep(output, intact), TaskOutput::Sweep(other, other_intact)) => {
+                output.merge(*other);
+                merge_option(intact, other_intact, |intact, other| intact.merge(*other));
+            }
             (TaskOutput::FullDiff(output), TaskOutput::FullDiff(other)) => output.merge(other),
             (TaskOutput::Empty, TaskOutput::Empty) => {}
             _ => return Err(AnalysisError::Internal("the outputs are not slices of one job".into())),
@@ -178,7 +183,7 @@ impl JobOutput {
                     .sweep
                     .take()
                     .zip(sweep.as_ref())
-                    .map(|(output, query)| output.finish(query, assertions, network));
+                    .map(|(output, query)| output.finish(query, (assertions, Vec::new()), network));
                 JobReport::DryRun(Box::new(DryRunReport {
                     sweep: sweep.transpose()?.map(Box::new),
                     ..output.finish(assertions, network)
@@ -188,8 +193,9 @@ impl JobOutput {
                 JobReport::DryRun(Box::new(output.finish(assertions, network)))
             }
             (TaskOutput::Explain(explanation), Task::Explain(_)) => JobReport::Explain(explanation),
-            (TaskOutput::Sweep(output), Task::Sweep { query, assertions, .. }) => {
-                JobReport::Sweep(output.finish(query, assertions, network)?)
+            (TaskOutput::Sweep(output, intact), Task::Sweep { query, assertions, .. }) => {
+                let results = intact.map(|intact| intact.finish(assertions, network).assertions).unwrap_or_default();
+                JobReport::Sweep(output.finish(query, (assertions, results), network)?)
             }
             (TaskOutput::FullDiff(rows), Task::FullDiff { .. }) => JobReport::FullDiff(rows),
             _ => return Err(AnalysisError::Internal("the output belongs to another kind of job".into())),

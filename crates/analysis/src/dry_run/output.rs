@@ -48,6 +48,7 @@ impl crate::JobOutput {
     pub fn omit_repeated_parts(mut self, slices: impl Into<crate::SliceSet>) -> Self {
         if let (crate::job::TaskOutput::DryRun(output), false) = (&mut *self.0, slices.into().owns_item(0)) {
             output.states.values_mut().for_each(|state| state.comparison.omit_repeated_parts());
+            output.sweep.iter_mut().for_each(|sweep| sweep.omit_repeated_parts());
         }
         self
     }

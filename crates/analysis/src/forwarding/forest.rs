@@ -187,6 +187,10 @@ impl PathForest {
             .map(|endpoint| endpoint & !DROPPED_BIT)
     }
 
+    pub(crate) fn list_loaded_routers(&self) -> &[RouterId] {
+        &self.order
+    }
+
     /// Returns whether `router` is one of those that were loaded, or on one of their paths.
     #[inline]
     pub(crate) fn is_loaded(&self, router: RouterId) -> bool {

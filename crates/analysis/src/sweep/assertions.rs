@@ -16,7 +16,7 @@ pub(super) struct PathChecker<'a> {
     pub(super) trackers: Vec<PathTracker<'a>>,
     /// One for each part of the tracker, with the routers that it has not excluded under the current failure.
     screens: Vec<Vec<(ViolationScreen<'a>, Vec<RouterLanes>)>>,
-    forests: Vec<PathForest>,
+    pub(super) forests: Vec<PathForest>,
 }
 
 impl<'a> PathChecker<'a> {

@@ -1,22 +1,25 @@
 //! Applies failures to batches of destinations, and judges each.
 
-use super::Plan;
 use super::assertions::PathChecker;
+use super::difference::IntactDifference;
 use super::failed_side::FailedSide;
 use super::groups::{Group, build_batches};
 use super::loads::{IntactLoads, LoadChange};
 use super::members::{list_members, match_prefixes};
 use super::output::{FailureOutput, SweepOutput};
+use super::plan::Plan;
 use super::side::{CHANGE, Side, Version};
-use super::traffic::{BatchTraffic, DifferingFlows, TrafficInputs};
+use super::traffic::{BatchTraffic, DifferingFlows};
 use super::{increases, routes};
 use crate::correspondence::match_arc;
 use crate::diff::NEW;
 use crate::error::Result;
+use crate::traffic::DemandIndex;
 use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId};
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
+use std::sync::Arc;
 
 pub(super) struct Sweep<'a> {
     plan: &'a Plan<'a>,
@@ -25,7 +28,7 @@ pub(super) struct Sweep<'a> {
     /// 1 if the base serves only `only-change`.
     judged_side_count: usize,
     /// For the judged sides.
-    traffic: Vec<TrafficInputs>,
+    demands: &'a [Arc<DemandIndex>],
     path_checks: Vec<usize>,
     /// Whether routes and assertions are ignored.
     has_only_loads: bool,
@@ -45,13 +48,9 @@ impl<'a> Sweep<'a> {
         let sides = Side::create_sides(versions, if follows_packets { &members } else { &[] }, plan.progress);
         let check_indexes = plan.assertions.list_check_indexes().filter(|_| !has_only_loads).collect_vec();
         let judged_side_count = if plan.is_comparison { sides.len() } else { 1 };
-        let traffic = sides[..judged_side_count]
-            .iter()
-            .zip(&plan.demands)
-            .map(|(side, index)| TrafficInputs::new(index.clone(), side.network()))
-            .collect();
+        let demands = &plan.demands[..plan.demands.len().min(judged_side_count)];
         let batches = build_batches(&sides, &prefixes, members, &check_indexes);
-        Self { plan, sides, batches, judged_side_count, traffic, path_checks, has_only_loads }
+        Self { plan, sides, batches, judged_side_count, demands, path_checks, has_only_loads }
     }
 
     /// Simulates the failures at `indexes` of the whole sweep.
@@ -82,7 +81,7 @@ impl<'a> Sweep<'a> {
             SweepOutput { is_comparison: self.plan.is_comparison, ..Default::default() },
             self.sides[CHANGE].network(),
         );
-        for (loads, side) in output.loads.iter_mut().zip(&self.sides[..self.traffic.len()]) {
+        for (loads, side) in output.loads.iter_mut().zip(&self.sides[..self.demands.len()]) {
             *loads = Some(IntactLoads {
                 loads: Default::default(),
                 capacities: side.index.load_capacities().to_vec(),
@@ -101,23 +100,30 @@ impl<'a> Sweep<'a> {
         };
         let mut sides = (0..self.sides.len()).map(load_side).collect_vec();
         let (mut output, mut traffic) = (SweepOutput::default(), Vec::new());
-        for (index, inputs) in self.traffic.iter().enumerate() {
-            traffic.push(BatchTraffic::new(inputs, &sides[index], index, batch));
+        for (index, demands) in self.demands.iter().enumerate() {
+            traffic.push(BatchTraffic::new(demands, &sides[index], index, batch));
             output.loads[index] =
                 counts_intact_loads.then(|| IntactLoads { loads: traffic[index].sum_loads(), ..Default::default() });
         }
         let differing_flows = DifferingFlows::new(&traffic, &self.sides[CHANGE]);
         let mut checker = PathChecker::new(&self.sides, batch, &self.path_checks);
+        let is_compared = self.plan.is_comparison && !self.has_only_loads;
+        let difference = is_compared.then(|| IntactDifference::new(&self.sides, batch)).flatten();
         for (position, &index) in indexes.iter().enumerate() {
             poll_cancellation();
-            let has_effect = sides.iter_mut().fold(false, |has_effect, side| side.set_failure(position) | has_effect);
-            let is_judged = has_effect && !self.has_only_loads;
-            let mut failure =
-                if is_judged { self.judge_routes(&sides, batch, &mut checker) } else { FailureOutput::default() };
+            if !sides.iter_mut().fold(false, |has_effect, side| side.set_failure(position) | has_effect) {
+                continue;
+            }
+            let mut failure = FailureOutput::default();
             for (index, traffic) in traffic.iter_mut().enumerate() {
                 failure.loads[index] = traffic.move_flows(&sides[index]);
             }
             failure.exempt_rates = differing_flows.sum_exempt_rates(&traffic);
+            difference.iter().for_each(|difference| difference.discard_equal_effects(&mut sides));
+            let is_judged = !self.has_only_loads && sides.iter().any(FailedSide::has_effect);
+            if is_judged {
+                self.judge_routes(&sides, batch, &mut checker, &mut failure);
+            }
             if is_judged || failure.loads != <[LoadChange; 2]>::default() {
                 output.failures.insert(index, failure);
             }
@@ -125,26 +131,31 @@ impl<'a> Sweep<'a> {
         Ok(output)
     }
 
-    fn judge_routes(&self, sides: &[FailedSide], batch: &[Group], checker: &mut PathChecker) -> FailureOutput {
-        let (mut output, judged_sides) = (FailureOutput::default(), &sides[..self.judged_side_count]);
+    fn judge_routes(
+        &self,
+        sides: &[FailedSide],
+        batch: &[Group],
+        checker: &mut PathChecker,
+        output: &mut FailureOutput,
+    ) {
+        let judged_sides = &sides[..self.judged_side_count];
         checker.apply_failure(sides);
         let is_affected =
             |group: &&Group| sides.iter().enumerate().any(|(index, side)| side.affects_class(group.get_class(index)));
         for group in batch.iter().filter(is_affected) {
-            routes::count_losses(judged_sides, group, &mut output);
+            routes::count_losses(judged_sides, group, output);
             let difference_count = match sides {
-                [side, base] => routes::count_differences([side, base], group, &mut output),
+                [side, base] => routes::count_differences([side, base], group, output),
                 _ => 0,
             };
             match judged_sides {
-                [side] => routes::count_changes(side, group, &mut output),
+                [side] => routes::count_changes(side, group, output),
                 _ => output.changed_count += difference_count,
             }
-            checker.check_group(judged_sides, group, &mut output);
+            checker.check_group(judged_sides, group, output);
             if let [side, base] = sides {
-                increases::check_increases([side, base], &checker.trackers, group, &mut output);
+                increases::check_increases([side, base], (&checker.trackers, &mut checker.forests), group, output);
             }
         }
-        output
     }
 }

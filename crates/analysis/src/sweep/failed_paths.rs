@@ -3,7 +3,7 @@
 use super::failed_side::FailedSide;
 use super::side::Side;
 use crate::forwarding::{LanePaths, PacketClassId, RouterLanes};
-use crate::path::get_next_hop;
+
 use itertools::Itertools;
 use metaroute_engine::{LaneMask, Selection};
 use metaroute_network::RouterId;
@@ -38,12 +38,9 @@ impl<'a> FailedPaths<'a> {
                     self.affected_routers.push((router, 1 << lane));
                 }
             }
-        }
-        for (&arc, lane) in side.failed_members.iter().cartesian_product(0..self.classes.len()) {
-            let (network, router) = (side.intact.network(), side.intact.network().get_receiver(arc));
-            if get_next_hop(network, router, self.paths.get_match(router, lane).0) == Some(network.get_sender(arc)) {
-                self.affected_routers.push((router, 1 << lane));
-            }
+            let mixed_arcs =
+                side.list_changed_ties(class).filter(|&arc| side.intact.index.checks.mixed_arcs.contains(arc as usize));
+            self.affected_routers.extend(mixed_arcs.map(|arc| (forwarding.network.get_receiver(arc), 1 << lane)));
         }
         self.paths.add_subtrees(&mut self.affected_routers, None);
     }

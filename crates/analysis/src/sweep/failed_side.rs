@@ -16,12 +16,31 @@ pub(super) struct FailedSide<'a> {
     failures: Vec<&'a Failure>,
     failure_index: Option<usize>,
     pub(super) failure: &'a Failure,
-    /// By table index: the selections that the failure changes, sorted by router.
-    changes: Vec<Vec<(RouterId, Selection)>>,
-    /// The indexes at which `changes` is not empty.
+    /// By table index.
+    effects: Vec<TableEffect>,
+    /// The indexes at which `effects` is not empty.
     changed_tables: Vec<usize>,
-    /// The failed arcs that may change the result of `max-increase` while a parallel arc stays selected.
-    pub(super) failed_members: Vec<ArcId>,
+}
+
+/// What a failure changes in one table.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct TableEffect {
+    /// Sorted by router.
+    selections: Vec<(RouterId, Selection)>,
+    /// The arcs that become a tie, or cease to be one.
+    ties: Vec<ArcId>,
+}
+
+impl TableEffect {
+    #[inline]
+    fn is_empty(&self) -> bool {
+        self.selections.is_empty() && self.ties.is_empty()
+    }
+
+    fn clear(&mut self) {
+        self.selections.clear();
+        self.ties.clear();
+    }
 }
 
 impl<'a> FailedSide<'a> {
@@ -54,31 +73,48 @@ impl<'a> FailedSide<'a> {
             failures,
             failure_index: None,
             failure: &NO_FAILURE,
-            changes: vec![Vec::new(); table_count],
+            effects: vec![TableEffect::default(); table_count],
             changed_tables: Vec::new(),
-            failed_members: Vec::new(),
         }
     }
 
     /// Selects one of the failures that `new` was given. Returns whether it may change a path.
     pub(super) fn set_failure(&mut self, failure_index: usize) -> bool {
-        let Self { changes, changed_tables, .. } = self;
-        changed_tables.drain(..).for_each(|index| changes[index].clear());
+        let Self { effects, changed_tables, .. } = self;
+        changed_tables.drain(..).for_each(|index| effects[index].clear());
         (self.failure, self.failure_index) = (self.failures[failure_index], Some(failure_index));
         for (sweeper, offset) in self.sweepers.iter().zip([0, self.intact.classes.simulations[0].classes().len()]) {
             let Some(sweeper) = sweeper else { continue };
             sweeper.for_each_change(failure_index, |router, class, selection| {
                 let index = offset + class as usize;
-                changed_tables.extend(changes[index].is_empty().then_some(index));
-                changes[index].push((router, selection));
+                changed_tables.extend(effects[index].is_empty().then_some(index));
+                effects[index].selections.push((router, selection));
+            });
+            sweeper.for_each_tie_change((failure_index, self.failure), |arc, class| {
+                let index = offset + class as usize;
+                changed_tables.extend(effects[index].is_empty().then_some(index));
+                effects[index].ties.push(arc);
             });
         }
-        let (checks, arcs) =
-            (&self.intact.index.checks, self.failure.links.iter().flat_map(|link| [2 * link, 2 * link + 1]));
-        self.failed_members = arcs
-            .filter(|&arc| !checks.increase_limits.is_empty() && checks.mixed_arcs.contains(arc as usize))
-            .collect();
-        !changed_tables.is_empty() || !self.failed_members.is_empty()
+        !changed_tables.is_empty()
+    }
+
+    /// Forgets the effect of the failure on each table that none of `classes` uses. The forwarding of other classes is
+    /// invalid until the next failure.
+    pub(super) fn retain_classes(&mut self, classes: impl Iterator<Item = PacketClassId>) {
+        let tables = classes.flat_map(|class| self.intact.classes.list_table_indexes(Some(class))).collect_vec();
+        let unused = self.changed_tables.extract_if(.., |index| !tables.contains(&(*index as u32)));
+        unused.for_each(|index| self.effects[index].clear());
+    }
+
+    pub(super) fn has_effect(&self) -> bool {
+        !self.changed_tables.is_empty()
+    }
+
+    /// Returns the effect on each table of `class`.
+    #[inline]
+    pub(super) fn list_effects(&self, class: PacketClassId) -> impl Iterator<Item = &TableEffect> {
+        self.intact.classes.list_table_indexes(Some(class)).map(|index| &self.effects[index as usize])
     }
 
     #[inline]
@@ -89,20 +125,24 @@ impl<'a> FailedSide<'a> {
     /// Returns whether the failure may change a path of the packets of `class`.
     #[inline]
     pub(super) fn affects_class(&self, class: Option<PacketClassId>) -> bool {
-        !self.failed_members.is_empty()
-            || self.intact.classes.list_table_indexes(class).any(|index| !self.changes[index as usize].is_empty())
+        class.is_some_and(|class| self.list_effects(class).any(|effect| !effect.is_empty()))
     }
 
     /// Returns the routers, failed ones included, that may forward the packets of `class` otherwise. One may repeat.
     #[inline]
     pub(super) fn list_changed_routers(&self, class: PacketClassId) -> impl Iterator<Item = RouterId> {
-        let tables = self.intact.classes.list_table_indexes(Some(class));
-        tables.flat_map(|index| &self.changes[index as usize]).map(|&(router, _)| router)
+        let routers = self.list_effects(class).flat_map(|effect| &effect.selections).map(|&(router, _)| router);
+        routers.chain(self.list_changed_ties(class).map(|arc| self.intact.network().get_receiver(arc)))
+    }
+
+    #[inline]
+    pub(super) fn list_changed_ties(&self, class: PacketClassId) -> impl Iterator<Item = ArcId> {
+        self.list_effects(class).flat_map(|effect| &effect.ties).copied()
     }
 
     /// Returns the live routers whose selection for the destinations of `class` the failure changes.
     pub(super) fn list_changes(&self, class: PacketClassId) -> impl Iterator<Item = (RouterId, Selection)> + Clone {
-        let changes = &self.changes[self.intact.get_table_index(class) as usize];
+        let changes = &self.effects[self.intact.get_table_index(class) as usize].selections;
         changes.iter().copied().filter(|(router, _)| self.failure.routers.binary_search(router).is_err())
     }
 
@@ -114,7 +154,7 @@ impl<'a> FailedSide<'a> {
         let mut forwarding = Forwarding { failed_links: &self.failure.links, ..self.intact.get_forwarding(class) };
         for (view, index) in forwarding.tables.iter_mut().zip(self.intact.classes.list_table_indexes(Some(class))) {
             let (simulation_index, class) = self.intact.locate_table(index);
-            view.overrides = &self.changes[index as usize];
+            view.overrides = &self.effects[index as usize].selections;
             view.failure = self.sweepers[simulation_index]
                 .as_ref()
                 .zip(self.failure_index)
@@ -131,7 +171,8 @@ impl<'a> FailedSide<'a> {
 
     #[inline]
     fn get_selection(&self, table_index: u32, router: RouterId) -> Selection {
-        let (changes, (index, class)) = (&self.changes[table_index as usize], self.intact.locate_table(table_index));
+        let (changes, (index, class)) =
+            (&self.effects[table_index as usize].selections, self.intact.locate_table(table_index));
         match changes.binary_search_by_key(&router, |&(router, _)| router) {
             Ok(index) => changes[index].1,
             Err(_) => self.intact.classes.simulations[index].get_table(class).get_selection(router),

@@ -7,7 +7,7 @@ use super::output::FailureOutput;
 use super::side::{BASE, CHANGE};
 use crate::assertions::{Checks, UNKNOWN_SUM, Violation};
 use crate::correspondence::match_arc;
-use crate::forwarding::Forwarding;
+use crate::forwarding::{Forwarding, PathForest};
 use crate::path::list_names;
 use itertools::Itertools;
 use metaroute_network::RouterId;
@@ -16,7 +16,7 @@ use std::cmp::Reverse;
 /// Counts the pairs whose increase exceeds a limit with the failure, and exceeds their increase without it.
 pub(super) fn check_increases(
     sides @ [side, base]: [&FailedSide; 2],
-    trackers: &[PathTracker],
+    (trackers, forests): (&[PathTracker], &mut [PathForest]),
     group: &Group,
     output: &mut FailureOutput,
 ) {
@@ -28,8 +28,11 @@ pub(super) fn check_increases(
     let routers = base_routers.filter_map(|router| base.intact.find_counterpart(router));
     let routers =
         routers.chain(trackers[CHANGE].list_affected_routers(group.class)).sorted_unstable().dedup().collect_vec();
+    let base_routers = routers.iter().filter_map(|&router| side.intact.find_counterpart(router)).collect_vec();
     let intact = [CHANGE, BASE].map(|index| sides[index].intact.get_forwarding(classes[index]));
     let failed = [CHANGE, BASE].map(|index| sides[index].get_forwarding(classes[index]));
+    forests[CHANGE].load_paths(&failed[CHANGE], &routers);
+    forests[BASE].load_paths(&failed[BASE], &base_routers);
     // `None` unless both sides deliver the packets.
     let trace_paths = |forwardings: &[Forwarding; 2], router: RouterId| {
         let trace_path = |index: usize, router| {
@@ -65,7 +68,16 @@ pub(super) fn check_increases(
             (old < UNKNOWN_SUM || arcs.iter().any(is_new)).then_some(UNKNOWN_SUM)
         };
         let is_router_checked = &side.intact.index.checks.items[check_index].is_router_checked;
-        let violations = routers.iter().filter(|&&router| is_router_checked[router as usize]).filter_map(|&router| {
+        for index in [CHANGE, BASE] {
+            sides[index].intact.index.checks.measure_paths(measure_index, &failed[index], &mut forests[index]);
+        }
+        let may_exceed_limit = |&&router: &&RouterId| {
+            let base_router = side.intact.find_counterpart(router).filter(|_| is_router_checked[router as usize]);
+            let sums = base_router
+                .map(|base_router| [forests[BASE].get_value(base_router), forests[CHANGE].get_value(router)]);
+            sums.is_some_and(|sums| sums.contains(&UNKNOWN_SUM) || limit.is_exceeded(sums))
+        };
+        let violations = routers.iter().filter(may_exceed_limit).filter_map(|&router| {
             let increase = measure_violation(&failed, router)?;
             let is_worse = Some(increase) > measure_violation(&intact, router);
             is_worse.then_some(Violation { value: Reverse(increase), router })

@@ -53,6 +53,13 @@ pub(super) struct IntactLoads {
 }
 
 impl IntactLoads {
+    pub(super) fn merge(&mut self, other: Self) {
+        self.loads.merge(other.loads);
+        if self.capacities.is_empty() {
+            (self.capacities, self.own_arcs) = (other.capacities, other.own_arcs);
+        }
+    }
+
     /// Gives this base the capacity that `change` has, or lacks, for each link whose capacity only one of them has.
     /// Filling in or emptying that cell does not change the link.
     pub(super) fn align_unknown_capacities(&mut self, change: &Self) {

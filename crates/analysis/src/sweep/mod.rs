@@ -5,6 +5,7 @@
 
 mod assertions;
 mod batch;
+mod difference;
 mod failed_paths;
 mod failed_side;
 
@@ -13,6 +14,7 @@ mod increases;
 mod loads;
 mod members;
 mod output;
+mod plan;
 mod routes;
 mod shared_loads;
 mod side;
@@ -24,26 +26,19 @@ pub(crate) use crate::failures::{count_sweep_slices, split_sweep_slice};
 use crate::failures::{list_cases, match_failures};
 use crate::index::NetworkIndex;
 use crate::traffic::DemandIndex;
-use crate::{Assertions, Progress, Slice, SliceSet, SweepQuery};
+use crate::{Assertions, Progress, Slice, SweepQuery};
 use batch::Sweep;
 use groups::{list_destinations, retain_affected_destinations};
 use itertools::Itertools;
-use metaroute_engine::{Failure, Simulation};
+use metaroute_engine::Simulation;
 use metaroute_selector::RouterTable;
-pub(crate) use output::SweepOutput;
-pub(crate) use shared_loads::LoadCache;
+pub(crate) use output::{SweepOutput, merge_option};
+use plan::Plan;
 use shared_loads::LoadSweep;
+pub(crate) use shared_loads::{FailureScope, LoadCache};
 use side::BASE;
 use std::sync::Arc;
 pub(crate) use survival::check_survival;
-
-/// The failures that one slice of the destinations tries.
-#[derive(Clone, Copy)]
-pub(crate) enum FailureScope<'a> {
-    Slice(Slice),
-    /// All of them, for a verdict on these slices of the destinations.
-    Verdict(&'a SliceSet, &'a LoadCache),
-}
 
 /// Simulates each failure of `scope` on `simulation`. A comparison and `only-change` need a `base`.
 pub(crate) fn sweep_slice(
@@ -97,16 +92,4 @@ pub(crate) fn sweep_slice(
         output.utilization_limits = utilization_limits;
     }
     Ok(output)
-}
-
-/// What the passes of one slice share.
-struct Plan<'a> {
-    assertions: &'a Assertions,
-    is_comparison: bool,
-    /// For each side: its version of each failure of the whole sweep.
-    failures: Vec<Vec<Failure>>,
-    /// For each side: the demands of the change, so that only the routes differ. Empty if it has none.
-    demands: Vec<Arc<DemandIndex>>,
-    counts_intact_loads: bool,
-    progress: &'a Progress,
 }

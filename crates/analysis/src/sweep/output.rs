@@ -8,9 +8,7 @@ use crate::failures::{Case, list_cases};
 use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
 use crate::traffic::UTILIZATION_TOLERANCE;
-use crate::{
-    AssertionResult, Assertions, ComparisonOutput, FailureImpact, FailureTraffic, LinkLoad, SweepQuery, SweepReport,
-};
+use crate::{AssertionResult, Assertions, FailureImpact, FailureTraffic, LinkLoad, SweepQuery, SweepReport};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use metaroute_selector::{ColumnTypes, RouterTable};
@@ -28,8 +26,6 @@ pub(crate) struct SweepOutput {
     pub(super) column_types: ColumnTypes,
     /// Empty unless the output includes the first slice of the failures.
     pub(super) utilization_limits: Vec<UtilizationLimit>,
-    /// The assertions with no failure.
-    pub(crate) intact: Option<ComparisonOutput>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -72,21 +68,28 @@ impl FailureOutput {
 }
 
 impl SweepOutput {
+    /// Removes the large parts that are equal in all slices. A merge takes them from any output that has them.
+    pub(crate) fn omit_repeated_parts(&mut self) {
+        self.loads.iter_mut().flatten().for_each(|loads| (loads.capacities, loads.own_arcs) = Default::default());
+        self.utilization_limits.clear();
+    }
+
     pub(crate) fn merge(&mut self, other: Self) {
         other.failures.into_iter().for_each(|(index, other)| self.failures.entry(index).or_default().merge(other));
         for (loads, other) in self.loads.iter_mut().zip(other.loads) {
-            merge_option(loads, other, |loads, other| loads.loads.merge(other.loads));
+            merge_option(loads, other, IntactLoads::merge);
         }
-        merge_option(&mut self.intact, other.intact, ComparisonOutput::merge);
+
         if self.utilization_limits.is_empty() {
             self.utilization_limits = other.utilization_limits;
         }
     }
 
+    /// `results` are those of the assertions with no failure.
     pub(crate) fn finish(
         mut self,
         query: &SweepQuery,
-        assertions: &Assertions,
+        (assertions, mut results): (&Assertions, Vec<AssertionResult>),
         network: &Network,
     ) -> Result<SweepReport> {
         let (cases, limits) =
@@ -118,14 +121,12 @@ impl SweepOutput {
                 (impact.broken_assertions.len(), avoidable_count, overload_kbps, dropped_kbps, impact.lost_count);
             Reverse((impact.is_worse(), severity, impact.kept_count))
         });
-        let mut assertions =
-            self.intact.map(|intact| intact.finish(assertions, network).assertions).unwrap_or_default();
         for limit in &reporter.limits {
             let count = unjudged_arcs
                 .iter()
                 .filter(|&&arc| limit.is_router_checked[network.get_receiver(arc) as usize])
                 .count();
-            if let Some(result) = assertions.iter_mut().find(|result| count > 0 && result.line == limit.line) {
+            if let Some(result) = results.iter_mut().find(|result| count > 0 && result.line == limit.line) {
                 result.is_partial = true;
                 result.warning =
                     Some(format!("failures add load to {} without a capacity", format_count(count as u64, "link")));
@@ -136,12 +137,12 @@ impl SweepOutput {
             is_comparison: self.is_comparison,
             load_failure_count: None,
             failures: impacts,
-            assertions,
+            assertions: results,
         })
     }
 }
 
-fn merge_option<T>(target: &mut Option<T>, other: Option<T>, merge: impl FnOnce(&mut T, T)) {
+pub(crate) fn merge_option<T>(target: &mut Option<T>, other: Option<T>, merge: impl FnOnce(&mut T, T)) {
     match (target.as_mut(), other) {
         (Some(target), Some(other)) => merge(target, other),
         (None, other) => *target = other,

@@ -8,12 +8,13 @@ use super::batch::Sweep;
 use super::groups::{list_destinations, retain_affected_destinations};
 use super::loads::LoadChange;
 use super::members::list_removed_destinations;
+use super::output::SweepOutput;
+use super::plan::Plan;
 use super::side::{BASE, CHANGE, Version};
-use super::{FailureScope, Plan, SweepOutput};
 use crate::cache::lock_computation;
 use crate::derivation::derive_simulation;
 use crate::error::Result;
-use crate::{SliceSet, SweepQuery};
+use crate::{Slice, SliceSet, SweepQuery};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_engine::Simulation;
@@ -26,6 +27,14 @@ use std::sync::Arc;
 const MAX_PROBED_DESTINATION_COUNT: usize = 1024;
 /// A worker's own slice, and those of a failed worker.
 const CACHED_SLICE_COUNT: usize = 3;
+
+/// The failures that one slice of the destinations tries.
+#[derive(Clone, Copy)]
+pub(crate) enum FailureScope<'a> {
+    Slice(Slice),
+    /// All of them, for a verdict on these slices of the destinations.
+    Verdict(&'a SliceSet, &'a LoadCache),
+}
 
 pub(crate) struct LoadCache(Cache<SliceSet, CachedLoads>);
 

@@ -10,22 +10,8 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::Selection;
-use metaroute_network::{ArcId, Network, Rate, RouterId};
-use std::{ops::Range, sync::Arc};
-
-/// The demands of one side, and what forwarding them needs.
-pub(super) struct TrafficInputs {
-    index: Arc<DemandIndex>,
-    /// By arc: whether another link has the same ends.
-    has_parallel_link: Vec<bool>,
-}
-
-impl TrafficInputs {
-    pub(super) fn new(index: Arc<DemandIndex>, network: &Network) -> Self {
-        let count_links = |arc| network.find_arcs(network.get_receiver(arc), network.get_sender(arc)).len();
-        Self { index, has_parallel_link: (0..network.arc_count() as ArcId).map(|arc| count_links(arc) > 1).collect() }
-    }
-}
+use metaroute_network::{ArcId, Rate, RouterId};
+use std::ops::Range;
 
 /// The demands from one router to one group, as they are forwarded with no failure.
 struct Flow {
@@ -49,8 +35,7 @@ struct GroupFlows {
 }
 
 /// The traffic to one batch of groups on one side.
-pub(super) struct BatchTraffic<'a> {
-    inputs: &'a TrafficInputs,
+pub(super) struct BatchTraffic {
     groups: Vec<GroupFlows>,
     hops: Vec<(ArcId, Rate)>,
     /// By arc. All are zero between calls.
@@ -59,14 +44,14 @@ pub(super) struct BatchTraffic<'a> {
     changed_flows: Vec<(usize, RouterId)>,
 }
 
-impl<'a> BatchTraffic<'a> {
+impl BatchTraffic {
     /// `side` must have no failure.
-    pub(super) fn new(inputs: &'a TrafficInputs, side: &FailedSide, side_index: usize, batch: &[Group]) -> Self {
+    pub(super) fn new(demands: &DemandIndex, side: &FailedSide, side_index: usize, batch: &[Group]) -> Self {
         let (own_network, mut hops) = (side.intact.network(), Vec::new());
         let list_flows = |(group_index, group): (usize, &Group)| {
             let class = group.get_class(side_index)?;
             let destinations = group.members.iter().filter_map(|member| member.get_own_destination(side_index));
-            let demands = destinations.flat_map(|destination| inputs.index.list_demands(destination as usize));
+            let demands = destinations.flat_map(|destination| demands.list_demands(destination as usize));
             let rates = demands.map(|(_, demand)| (demand.router, demand.rate)).into_grouping_map().sum();
             let forwarding = side.get_forwarding(class);
             let flows = rates.into_iter().sorted_unstable().map(|(router, rate)| {
@@ -84,7 +69,7 @@ impl<'a> BatchTraffic<'a> {
             (!flows.is_empty()).then_some(GroupFlows { group_index, class, flows, visits, visited_routers })
         };
         let groups = batch.iter().enumerate().filter_map(list_flows).collect();
-        Self { inputs, groups, hops, rates: vec![0; own_network.arc_count()], changed_flows: Vec::new() }
+        Self { groups, hops, rates: vec![0; own_network.arc_count()], changed_flows: Vec::new() }
     }
 
     /// Returns the loads with no failure, as a change from no traffic.
@@ -101,12 +86,8 @@ impl<'a> BatchTraffic<'a> {
             arcs.extend((self.rates[arc as usize] == 0).then_some(arc));
             self.rates[arc as usize] += rate;
         };
-        // The failure of a parallel link moves traffic even if it changes no route.
-        let bundles =
-            side.failure.links.iter().map(|link| 2 * link).filter(|&arc| self.inputs.has_parallel_link[arc as usize]);
-        let bundle_routers = bundles.map(|arc| side.intact.network().get_receiver(arc)).collect_vec();
         for &GroupFlows { group_index, class, ref flows, ref visits, ref visited_routers } in &self.groups {
-            let routers = side.list_changed_routers(class).chain(bundle_routers.iter().copied());
+            let routers = side.list_changed_routers(class);
             routers.filter(|&router| visited_routers.contains(router as usize)).for_each(|router| {
                 let visits = &visits[visits.partition_point(|visit| visit.0 < router)..];
                 indexes.extend(visits.iter().take_while(|visit| visit.0 == router).map(|&(_, index)| index));

@@ -85,6 +85,30 @@ impl<'a> FailureSweeper<'a> {
         }
     }
 
+    /// Visits each arc that is a tie either only under the failure or only without it, with the class. One may repeat.
+    pub fn for_each_tie_change(&self, failure: (usize, &Failure), mut visit: impl FnMut(ArcId, ClassId)) {
+        let ((failure_index, failure), bundles) = (failure, &self.simulation.graph.format.bundles);
+        let failed_arcs = failure.links.iter().flat_map(|link| [2 * link, 2 * link + 1]);
+        for block in &self.blocks {
+            let was_tie = |lane: usize, arc| self.simulation.get_table(block.class_ids[lane]).is_tie(arc);
+            for updates in block.effects[failure_index].ties.chunk_by(|left, right| left.bit == right.bit) {
+                let (arc, mut unseen_lanes) =
+                    (bundles.get_arc(updates[0].bit), LaneMask::MAX >> (LANE_COUNT - block.class_ids.len()));
+                for &TieUpdate { lanes, tied_lanes, .. } in updates {
+                    let changed = iterate_lanes(lanes & unseen_lanes)
+                        .filter(|&lane| was_tie(lane, arc) != (tied_lanes >> lane & 1 != 0));
+                    changed.for_each(|lane| visit(arc, block.class_ids[lane]));
+                    unseen_lanes &= !lanes;
+                }
+            }
+            for arc in failed_arcs.clone().filter(|&arc| bundles.find_bit(arc).is_some()) {
+                (0..block.class_ids.len())
+                    .filter(|&lane| was_tie(lane, arc))
+                    .for_each(|lane| visit(arc, block.class_ids[lane]));
+            }
+        }
+    }
+
     /// As [`crate::Table::is_tie`] under a failure. `arc` must not have failed.
     pub fn is_tie(&self, failure_index: usize, class: ClassId, arc: ArcId) -> bool {
         let Some(bit) = self.simulation.graph.format.bundles.find_bit(arc) else { return false };

@@ -1,0 +1,87 @@
+//! Finds the classes in which a failure has the same effect on two policies. A comparison need not judge those.
+
+use super::failed_side::FailedSide;
+use super::groups::Group;
+use super::side::{BASE, CHANGE, Side};
+use crate::forwarding::{PacketClassId, PathForest, Zones};
+use crate::path::get_next_hop;
+use fixedbitset::FixedBitSet;
+use itertools::Itertools;
+use metaroute_network::RouterId;
+use std::sync::Arc;
+
+/// Where the paths of one group differ between the sides with no failure.
+struct GroupDifference {
+    /// By side.
+    classes: [PacketClassId; 2],
+    /// The routers whose paths may differ.
+    differing_routers: FixedBitSet,
+    /// The routers on those paths, on either side.
+    visited_routers: FixedBitSet,
+}
+
+/// One entry for each group of a batch.
+pub(super) struct IntactDifference(Vec<GroupDifference>);
+
+impl IntactDifference {
+    /// Returns `None` unless there are two `sides` that differ only in their policies.
+    pub(super) fn new(sides: &[Side], batch: &[Group]) -> Option<Self> {
+        let [side, base] = sides else { return None };
+        let network = Some(side.network()).filter(|_| Arc::ptr_eq(&side.index, &base.index))?;
+        let (mut forest, mut zones) = (PathForest::new(network), Zones::new(network));
+        let compare_group = |group: &Group| {
+            let classes = [group.class, group.base_class?];
+            let (forwardings, mut heads) =
+                ([CHANGE, BASE].map(|index| sides[index].get_forwarding(classes[index])), Vec::new());
+            for (view, base_view) in forwardings[CHANGE].tables.iter().zip_eq(&forwardings[BASE].tables) {
+                view.table.for_each_difference(base_view.table, |router, _, _| heads.push(router));
+                heads.extend(view.table.list_tie_differences(base_view.table).map(|arc| network.get_receiver(arc)));
+            }
+            let mut routers = Vec::new();
+            forest.load_paths(&forwardings[CHANGE], &[]);
+            zones.load_zones(
+                &forwardings[CHANGE],
+                &mut forest,
+                &heads.into_iter().sorted_unstable().dedup().collect_vec(),
+                |_| true,
+            );
+            zones.visit_members(|router, _| routers.push(router));
+            let mut visited_routers = FixedBitSet::new();
+            for forwarding in &forwardings {
+                forest.load_paths(forwarding, &routers);
+                visited_routers.extend(forest.list_loaded_routers().iter().map(|&router| router as usize));
+            }
+            let differing_routers = routers.into_iter().map(|router| router as usize).collect();
+            Some(GroupDifference { classes, differing_routers, visited_routers })
+        };
+        batch.iter().map(compare_group).collect::<Option<_>>().map(Self)
+    }
+
+    /// Makes `sides` forget the effect of their failure on the groups in which it cannot make them differ otherwise.
+    pub(super) fn discard_equal_effects(&self, sides: &mut [FailedSide]) {
+        let groups = self.0.iter().filter(|group| group.may_change(sides)).collect_vec();
+        for (index, side) in sides.iter_mut().enumerate() {
+            side.retain_classes(groups.iter().map(|group| group.classes[index]));
+        }
+    }
+}
+
+impl GroupDifference {
+    /// Returns false only if the failure leaves the differing paths as they are, and makes no others differ.
+    fn may_change(&self, sides: &[FailedSide]) -> bool {
+        let [effects, base_effects] = [CHANGE, BASE].map(|index| sides[index].list_effects(self.classes[index]));
+        if effects.ne(base_effects) {
+            return true;
+        }
+        let (side, class) = (&sides[CHANGE], self.classes[CHANGE]);
+        let mut routers = side.list_changed_routers(class).peekable();
+        !self.differing_routers.is_empty() && routers.peek().is_some() && {
+            let forwarding = side.get_forwarding(class);
+            let joins_differing_path = |router: RouterId| {
+                let next_hop = get_next_hop(forwarding.network, router, forwarding.find_match(router).0);
+                next_hop.is_some_and(|next_hop| self.differing_routers.contains(next_hop as usize))
+            };
+            routers.any(|router| self.visited_routers.contains(router as usize) || joins_differing_path(router))
+        }
+    }
+}
