@@ -4,7 +4,7 @@ mod common;
 
 use std::path::Path;
 
-use common::{get_policy, run_command, run_json, write_file};
+use common::{get_policy, get_repository_path, run_command, run_json, write_file};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -123,4 +123,97 @@ fn rejection_blames_a_term_and_its_counterexample_runs() {
         ["oscillation", "two_stable_states"].contains(&report["counterexample"]["kind"].as_str().unwrap()),
         "{report}"
     );
+}
+
+/// Returns a copy of the example `backup-session` in which `edit` has changed the file `name`.
+fn copy_backup_example(name: &str, edit: impl Fn(&str) -> String) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    for entry in get_repository_path("examples/backup-session").read_dir().unwrap().map(Result::unwrap) {
+        let (own_name, text) =
+            (entry.file_name().into_string().unwrap(), std::fs::read_to_string(entry.path()).unwrap());
+        write_file(&directory, &own_name, if own_name == name { edit(&text) } else { text });
+    }
+    directory
+}
+
+#[test]
+fn hierarchy_prefers_a_longer_path_to_a_backup_session() {
+    for (removed_row, expected) in [
+        ("none", ["north south cedar birch", "south cedar birch", "cedar birch", "larch cedar birch"]),
+        (
+            "cedar,birch,customer,1,120,80\n",
+            ["north birch", "south north birch", "cedar south north birch", "larch south north birch"],
+        ),
+    ] {
+        let network = copy_backup_example("links.csv", |text| text.replace(removed_row, ""));
+        let explain = |router| explain_route(&network.path().join("policy.mr"), &network, router);
+        assert_eq!(["north", "south", "cedar", "larch"].map(|router| get_path(&explain(router))), expected);
+        let text = explain("south").to_string();
+        assert!(!text.contains("hierarchy level") && !text.contains("hierarchy class"), "{text}");
+    }
+}
+
+#[test]
+fn network_that_breaks_the_hierarchy_is_refused() {
+    for ([old, new], expected) in [
+        (
+            ["north,birch,customer,1,110", "north,birch,customer,1,90"],
+            "is 90 for the link of \"north\" to its customer \"birch\"",
+        ),
+        (["peer,1,100,100", "peer,1,100,101"], "is 101 for the link of \"larch\" to its peer \"south\""),
+        (["north,birch,customer", "birch,north,customer"], "cedar has the customer birch"),
+        (["south,larch,peer", "south,larch,internal"], "internal exactly if its routers have the same asn"),
+    ] {
+        let network = copy_backup_example("links.csv", |text| text.replace(old, new));
+        let output = run_command(&[&"simulate", &network.path().join("policy.mr"), &"--network", &network.path()]);
+        assert!(output.stderr.contains(expected) && output.status == 2, "{output:?}");
+    }
+}
+
+#[test]
+fn preference_outside_its_band_is_rejected_with_a_counterexample() {
+    for (action, culprit, is_unstable) in [
+        ("if link.relation == customer and link.metric == 1 then set 120 else set 90", "set 90", false),
+        (
+            "match link.relation { customer => if link.metric > 1 then set 120 else set 70, _ => set 100 }",
+            "set 70",
+            true,
+        ),
+        ("match link.relation { provider => set 80, peer => set 130, _ => set 120 }", "set 130", true),
+        ("keep # everywhere", "keep", false),
+    ] {
+        let directory = copy_backup_example("policy.mr", |text| text.replace("set link.preference", action));
+        let [policy, network] = ["policy.mr", "counterexample"].map(|name| directory.path().join(name));
+        let report = run_json(1, &[&"check", &policy, &"--counterexample", &network]);
+        assert!(report["reason"].as_str().unwrap().contains("breaks its hierarchy"), "{report}");
+        assert_eq!(report["culprit"]["text"], culprit);
+        let kind = report["counterexample"]["kind"].as_str().unwrap();
+        assert!(!is_unstable || ["oscillation", "two_stable_states"].contains(&kind), "{action}: {kind}");
+        let output = run_command(&[&"simulate", &policy, &"--network", &network, &"--allow-unsafe"]);
+        assert!(output.status < 2, "{output:?}");
+    }
+}
+
+#[test]
+fn hierarchy_needs_each_internal_link_to_worsen_a_route() {
+    for ([old, new], status, expected) in [
+        (["add link.metric", "keep"], 1, "can keep its rank"),
+        (["then keep", "then if route.preference > 100 then set 900 else keep"], 1, "`preference` improves"),
+        (
+            ["then keep", "then if route.preference > 110 then set 110 else keep"],
+            0,
+            "exactly for an own or a customer's route",
+        ),
+        (["if link.relation == internal", "if router.asn == neighbor.asn"], 0, "accepted"),
+        (["originate 1000", "originate 100"], 2, "an own route has the preference 100"),
+        (
+            ["lex(preference, scoped", "lex(distance(max = 1) { originate 0  extend keep }, preference, scoped"],
+            2,
+            "must be a `local_preference`",
+        ),
+    ] {
+        let directory = copy_backup_example("policy.mr", |text| text.replace(old, new));
+        let output = run_command(&[&"check", &directory.path().join("policy.mr")]).assert_status(status);
+        assert!([&output.stdout, &output.stderr].iter().any(|text| text.contains(expected)), "{output:?}");
+    }
 }

@@ -2,6 +2,7 @@
 
 use crate::attributes::Attributes;
 use crate::declaration::parse_cell;
+use crate::hierarchy::BoundColumns;
 use crate::interner::Interner;
 use crate::{ArcId, Network, NetworkError, ProfileId, RouterId, normalize_unicode};
 use metaroute_policy::{ABSENT, Attribute, AttributeId, AttributeSource, Diagnostic, Domain, Program, Scope, Value};
@@ -107,6 +108,13 @@ impl Network {
                     }
                     values[id] = column.into();
                 }
+            }
+        }
+        for (id, attribute) in program.attributes.iter().enumerate() {
+            if let AttributeSource::Level { hierarchy, is_height: true } = &attribute.source {
+                let [heights, depths] =
+                    BoundColumns { network: self, program, values: &values }.compute_levels(hierarchy)?;
+                (values[id], values[id + 1]) = (heights.into(), depths.into());
             }
         }
         let symbols = (0..binder.symbols.len() as u32).map(|id| binder.symbols.get_text(id).to_owned()).collect();

@@ -81,6 +81,17 @@ pub enum Problem {
     MissingValue { attribute: String },
     #[error("{attribute} is {value:?}, outside its declaration {domain}")]
     OutsideDeclaration { attribute: String, value: String, domain: String },
+    #[error(
+        "the link between {router:?} and {neighbor:?} has the relation {relation}, but `hierarchy` requires that a link is \
+         internal exactly if its routers have the same {column}"
+    )]
+    MisplacedRelation { router: String, neighbor: String, relation: &'static str, column: String },
+    #[error("an AS is its own indirect provider, so `hierarchy` may not settle: {0}")]
+    ProviderCycle(String),
+    #[error("a chain of providers has more than {} ASes, the limit of `hierarchy`", metaroute_policy::LEVEL_COUNT)]
+    DeepHierarchy,
+    #[error("{attribute} is {value} for {subject}, but `hierarchy` may not settle unless it is {requirement}")]
+    OutsideBand { attribute: String, value: u64, subject: String, requirement: String },
     #[error("unknown event {0:?}; the events are {names}", names = crate::event::list_event_names())]
     UnknownEvent(String),
     #[error("invalid event {text:?}: expected `{usage}`")]

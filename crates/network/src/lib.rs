@@ -27,6 +27,7 @@ mod events_in_force;
 mod files;
 mod generate;
 mod hash;
+mod hierarchy;
 mod interner;
 mod links;
 mod load_destinations;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use crate::{
-    Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Denial, Operand, Operation,
-    Span, Value,
+    Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Denial, Hierarchy, Operand,
+    Operation, Span, Value,
 };
 
 /// A type-checked algebra expression.
@@ -44,6 +44,11 @@ pub enum AlgebraKind {
     Filter {
         denials: Arc<Vec<Denial>>,
     },
+    /// The children are the generated level, the operand and the generated class.
+    Hierarchy {
+        hierarchy: Hierarchy,
+        denials: Arc<Vec<Denial>>,
+    },
     /// The first component is the ranked `selector`, whose i-th value makes the i-th child active.
     /// The components of the other children hold [`Component::get_best_value`].
     Union {
@@ -61,6 +66,7 @@ impl Algebra {
             AlgebraKind::Scoped { .. } => "scoped",
             AlgebraKind::Filter { .. } => "filter",
             AlgebraKind::Union { .. } => "union",
+            AlgebraKind::Hierarchy { .. } => "hierarchy",
         }
     }
 
@@ -96,7 +102,9 @@ impl Algebra {
                 return (vec![component.clone()], Vec::new());
             }
             AlgebraKind::Lex => {}
-            AlgebraKind::Filter { denials } => parts.push((Vec::new(), denials.to_vec())),
+            AlgebraKind::Filter { denials } | AlgebraKind::Hierarchy { denials, .. } => {
+                parts.push((Vec::new(), denials.to_vec()))
+            }
             AlgebraKind::Scoped { condition } => {
                 for outer in &mut parts[0].0 {
                     outer.extend = Action::build_if(condition, outer.extend.clone(), keep());

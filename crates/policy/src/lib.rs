@@ -44,6 +44,7 @@ mod file_index;
 mod file_table;
 mod format;
 mod guard_index;
+mod hierarchy;
 pub mod ir;
 pub mod limits;
 mod load;
@@ -76,6 +77,7 @@ pub use compile::{Analysis, Policy, Reference, analyze, compile, compile_submiss
 pub use diagnostic::{Diagnostic, DiagnosticReport, Diagnostics, RelatedSpan, Severity};
 pub use evaluate::{Context, Prohibition};
 pub use guard_index::GuardIndex;
+pub use hierarchy::{Hierarchy, LEVEL_COUNT, PreferenceColumn, Relation};
 pub use load::{LoadError, read_source_file};
 pub use member_pattern::{CommunityRange, MemberPattern};
 pub use panics::{Panicked, catch_panic, is_panic_caught, set_panic_caught};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberPattern, PrefixList, Span};
+use crate::{Hierarchy, MemberPattern, PrefixList, Span};
 
 /// An integer, an index into the symbol table (enum values and symbols), or [`ABSENT`].
 pub type Value = u64;
@@ -80,6 +80,9 @@ pub enum AttributeSource {
     /// One item of a cell that lists at most `count`, or absent if it has fewer. The attributes for the items of one
     /// column are consecutive. The items of a set are sorted and distinct.
     Item { column: String, index: usize, count: usize, is_set: bool },
+    /// The height of the router's AS in the network's hierarchy, or else [`crate::LEVEL_COUNT`] plus its depth. The
+    /// attribute for the depth directly follows that for the height.
+    Level { hierarchy: Hierarchy, is_height: bool },
 }
 
 impl Attribute {
@@ -96,11 +99,12 @@ impl Attribute {
         }
     }
 
-    /// Returns the name of its column, unless an earlier attribute stands for that.
+    /// Returns the name of its column, unless it has none or an earlier attribute stands for that.
     pub fn get_column(&self) -> Option<&str> {
         match &self.source {
             AttributeSource::Cell => Some(&self.name),
             AttributeSource::Item { column, index, .. } => (*index == 0).then_some(column),
+            AttributeSource::Level { .. } => None,
         }
     }
 }

@@ -90,12 +90,14 @@ impl Component {
 impl Program {
     /// `Less` if `left` ranks better than `right`. Different weights can tie.
     pub fn compare(&self, left: &Weight, right: &Weight) -> Ordering {
-        self.find_deciding_component(left, right)
-            .map_or(Ordering::Equal, |id| self.components[id].compare_values(&left.0[id], &right.0[id]))
+        let mut orderings =
+            self.components.iter().enumerate().map(|(id, own)| own.compare_values(&left.0[id], &right.0[id]));
+        orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
     }
 
-    /// The first component on which the weights do not tie.
+    /// The first component on which the weights do not tie, other than a generated one.
     pub fn find_deciding_component(&self, left: &Weight, right: &Weight) -> Option<ComponentId> {
-        (0..self.components.len()).find(|&id| self.components[id].compare_values(&left.0[id], &right.0[id]).is_ne())
+        let mut written = self.components.iter().enumerate().filter(|(_, component)| !component.is_generated);
+        written.find(|&(id, component)| component.compare_values(&left.0[id], &right.0[id]).is_ne()).map(|(id, _)| id)
     }
 }

@@ -17,6 +17,7 @@ use crate::abstraction::DataMode;
 use crate::composition::derive_effect;
 use crate::decision::Version;
 use crate::encode::Layout;
+use crate::hierarchy::Bands;
 use crate::invariant::Verifier;
 use crate::summary::Effect;
 
@@ -150,7 +151,10 @@ impl Version<'_> {
         let arms = self.layout.activations[id]
             .iter()
             .map(|&(selector, arm)| format!("arm {} of {selector}", self.format_value(selector, arm)));
-        [kind].into_iter().chain(absent).chain(arms).join(", ")
+        let bands = Bands::find(&self.policy.algebra).filter(|bands| bands.preference == id).map(|bands| {
+            format!("customers of each {} above {}", bands.hierarchy.as_column, bands.hierarchy.customers_above)
+        });
+        [kind].into_iter().chain(bands).chain(absent).chain(arms).join(", ")
     }
 
     /// The members that the proof admits in component `id`, if it is a set or sequence.

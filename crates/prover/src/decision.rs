@@ -9,6 +9,7 @@ use crate::budget::{Budget, WORK_LIMIT};
 use crate::composition::derive_effect;
 use crate::encode::Layout;
 use crate::exploration::explore_routes;
+use crate::hierarchy::{BandFailure, Bands};
 use crate::invariant::{Failure, Verifier, infer_invariant};
 use crate::search::Search;
 use crate::summary::Effect;
@@ -79,6 +80,9 @@ impl Memoized for ExactDecision {
 
 /// Proves nothing twice: not for the same policy, nor usually after an edit of its comments, names or lists.
 fn decide_verdict(layout: &Layout, algebra: &Algebra) -> Decision {
+    if let Some(bands) = Bands::find(algebra) {
+        return decide_hierarchy(layout, algebra, &bands);
+    }
     let effect = derive_effect(layout.program, algebra);
     if effect == Effect::Worsens {
         return Decision::accept_on(Invariant::default(), true);
@@ -94,6 +98,27 @@ fn decide_verdict(layout: &Layout, algebra: &Algebra) -> Decision {
     get_or_compute(&rules, || AnyDataProof(prove_for_any_data(layout, algebra))).0.clone().unwrap_or_else(|| {
         let input = (rules, &layout.program.prefix_lists);
         get_or_compute(&input, || ExactDecision(decide_with_data(layout, algebra))).0.clone()
+    })
+}
+
+fn decide_hierarchy(layout: &Layout, algebra: &Algebra, bands: &Bands) -> Decision {
+    let rules = compute_fingerprint(&(layout, bands.level));
+    let accept = |reads_members: bool| Decision::accept_on(bands.to_invariant(), !reads_members);
+    let decide_exactly = || match bands.verify(layout, algebra, DataMode::Exact) {
+        Ok(reads_members) => accept(reads_members),
+        Err(BandFailure::Rejected(finding)) => Decision::from_findings([finding.clone(), finding]),
+        Err(BandFailure::NotMonotonic(violation)) => {
+            Some(decide_with_data(layout, algebra)).filter(Decision::is_accepted).unwrap_or_else(|| {
+                let violation = bands.find_path(layout.program, violation);
+                let improves = violation.is_confirmed(layout.program, layout.program, Property::Monotonic, None);
+                let monotonic = if improves { Finding::Fails(violation.clone()) } else { Finding::Unknown };
+                Decision::from_findings([monotonic, Finding::Fails(violation)])
+            })
+        }
+    };
+    let prove = || AnyDataProof(bands.verify(layout, algebra, DataMode::Unconstrained).ok().map(accept));
+    get_or_compute(&rules, prove).0.clone().unwrap_or_else(|| {
+        get_or_compute(&(rules, &layout.program.prefix_lists), || ExactDecision(decide_exactly())).0.clone()
     })
 }
 

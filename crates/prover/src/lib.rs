@@ -25,6 +25,7 @@ mod composition;
 mod decision;
 mod encode;
 mod exploration;
+mod hierarchy;
 mod invariant;
 mod prefix_classes;
 mod proof;

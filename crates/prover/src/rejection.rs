@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use metaroute_policy::{
-    ABSENT, ComponentId, ComponentKind, ComponentValue, Diagnostic, Domain, Operand, Policy, Program, Span, Value,
+    ABSENT, AttributeSource, ComponentId, ComponentKind, ComponentValue, Diagnostic, Domain, Operand, Policy, Program,
+    Span, Value, Weight,
 };
 
+use crate::hierarchy::Bands;
 use crate::repair::find_repair;
 use crate::{Finding, Proof, Repair, Violation, Witness, WitnessStep};
 
@@ -48,6 +50,9 @@ impl Rejection {
     fn from_violation(policy: &Policy, violation: &Violation) -> Self {
         let (program, before) = (&policy.program, &violation.weights[0]);
         let after = program.extend(before, &violation.to_context(program)).expect("a violation is not prohibited");
+        if let Some(bands) = Bands::find(&policy.algebra).filter(|bands| bands.is_violated_by(program, &after)) {
+            return Self::from_wrong_band(policy, &bands, violation, &after);
+        }
         let improved = program.find_deciding_component(before, &after);
         let culprit = find_culprit(policy, violation, improved.unwrap_or(program.components.len() - 1));
         let symbols = name_symbols(program, violation);
@@ -65,14 +70,7 @@ impl Rejection {
             ),
             None => ("keep its rank", format!("`{culprit_name}` ties, and no other component gets worse")),
         };
-        let witness = Witness {
-            attributes: format_attributes(program, &violation.attributes, &symbols),
-            path: replay_path(program, violation, &symbols),
-            prefix: (!program.prefix_lists.is_empty()).then_some(violation.prefix),
-            before: program.format_weight(before, &symbols),
-            after: program.format_weight(&after, &symbols),
-            improved_component: improved.map(|id| program.components[id].name.clone()),
-        };
+        let witness = build_witness(program, violation, &after, improved);
         let message =
             format!("`{}` is not strictly monotonic: a route can {effect} when it crosses a link", policy.name);
         let repair = find_repair(policy, culprit, improved);
@@ -85,6 +83,36 @@ impl Rejection {
             .with_note(describe_path(&witness.path))
             .with_optional_help(help);
         Self { diagnostic, witness: Some(witness), repair }
+    }
+
+    fn from_wrong_band(policy: &Policy, bands: &Bands, violation: &Violation, after: &Weight) -> Self {
+        let (program, bound) = (&policy.program, bands.hierarchy.customers_above);
+        let (component, culprit) =
+            (&program.components[bands.preference], find_culprit(policy, violation, bands.preference));
+        let value = component.measure_value(&after.0[bands.preference]);
+        let (route, requirement) = match value > bound {
+            true => ("the route of a peer or provider", "at most"),
+            false => ("an own or a customer's route", "above"),
+        };
+        let witness = build_witness(program, violation, after, None);
+        let message = format!("`{}` breaks its hierarchy: {route} can have the preference {value}", policy.name);
+        let diagnostic = Diagnostic::error(culprit.span, message)
+            .with_label(format!("`{}` must be {requirement} {bound} for it", component.name))
+            .with_note(describe_witness(&witness))
+            .with_help("keep each preference within its band, or change `customers_above`");
+        Self { diagnostic, witness: Some(witness), repair: None }
+    }
+}
+
+fn build_witness(program: &Program, violation: &Violation, after: &Weight, improved: Option<ComponentId>) -> Witness {
+    let symbols = name_symbols(program, violation);
+    Witness {
+        attributes: format_attributes(program, &violation.attributes, &symbols),
+        path: replay_path(program, violation, &symbols),
+        prefix: (!program.prefix_lists.is_empty()).then_some(violation.prefix),
+        before: program.format_weight(&violation.weights[0], &symbols),
+        after: program.format_weight(after, &symbols),
+        improved_component: improved.map(|id| program.components[id].name.clone()),
     }
 }
 
@@ -101,7 +129,7 @@ fn find_culprit(policy: &Policy, violation: &Violation, last: ComponentId) -> Cu
         .rev()
         .filter(|&id| !program.components[id].is_generated)
         .find_map(find_action)
-        .expect("an operator generates actions only after a component that extends")
+        .unwrap_or(Culprit { component: last, span: program.components[last].span })
 }
 
 fn get_domain(program: &Program, operand: Operand) -> &Domain {
@@ -118,7 +146,12 @@ fn format_attributes(
             if value == ABSENT { String::new() } else { get_domain(program, operand).format_value(value, symbols) };
         (program.format_operand(operand), cell)
     };
-    attributes.iter().map(format_attribute).collect()
+    let is_written = |(operand, _): &(&Operand, &Value)| {
+        operand
+            .get_attribute()
+            .is_some_and(|id| !matches!(program.attributes[id].source, AttributeSource::Level { .. }))
+    };
+    attributes.iter().filter(is_written).map(format_attribute).collect()
 }
 
 fn replay_path(program: &Program, violation: &Violation, symbols: &[String]) -> Vec<WitnessStep> {

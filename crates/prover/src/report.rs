@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::decision::Version;
+use crate::hierarchy::Bands;
 use crate::proof::prove_to_depth;
 use crate::{Proof, Rejection, prove};
 
@@ -122,7 +123,11 @@ fn build_report(policy: &Policy, proof: Proof) -> CheckReport {
         accepted: rejection.is_none(),
         properties: proof.to_properties(),
         derivation: build_derivation(policy, &policy.algebra, &proof),
-        invariant: proof.invariant.iter().flat_map(|invariant| invariant.format_clauses(&policy.program)).collect(),
+        invariant: proof
+            .invariant
+            .iter()
+            .flat_map(|invariant| invariant.format_clauses(&policy.program).into_iter().chain(describe_bands(policy)))
+            .collect(),
         reason: error.map(|error| error.message.clone()),
         culprit: error.map(|error| policy.sources.locate_span(error.span)),
         diagnostics: policy
@@ -134,6 +139,14 @@ fn build_report(policy: &Policy, proof: Proof) -> CheckReport {
         witness: rejection.as_ref().and_then(|rejection| rejection.witness.clone()),
         repair: rejection.and_then(|rejection| rejection.repair),
     }
+}
+
+fn describe_bands(policy: &Policy) -> Option<String> {
+    let bands = Bands::find(&policy.algebra)?;
+    let (name, bound) = (&policy.program.components[bands.preference].name, bands.hierarchy.customers_above);
+    Some(format!(
+        "route.{name} > {bound} exactly for an own or a customer's route; a network with a cycle of providers is refused"
+    ))
 }
 
 fn build_derivation(policy: &Policy, algebra: &Algebra, proof: &Proof) -> Derivation {

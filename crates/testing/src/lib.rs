@@ -3,6 +3,7 @@
 mod case;
 mod edit_sequence;
 mod events;
+mod hierarchy;
 mod long_lists;
 mod network;
 mod oracle;
@@ -15,6 +16,7 @@ mod version_chain;
 pub use case::{RandomCase, list_pairs};
 pub use edit_sequence::EditSequence;
 pub use events::generate_event;
+pub use hierarchy::{generate_hierarchy_network, generate_hierarchy_policies};
 pub use long_lists::LongLists;
 pub use network::{NetworkShape, generate_network};
 pub use oracle::{Oracle, OracleRoute};

@@ -24,9 +24,13 @@ impl TestCluster {
     }
 
     pub(crate) fn start_with(network: TempDir, worker_count: u32) -> Self {
+        Self::start_with_policy(network, &get_policy("rasmark"), worker_count)
+    }
+
+    pub(crate) fn start_with_policy(network: TempDir, policy: &Path, worker_count: u32) -> Self {
         let workers = format!("--workers={worker_count}");
         let cluster = Self { network, directory: TempDir::new().unwrap() };
-        let (network, policy) = (cluster.network.path(), get_policy("rasmark"));
+        let network = cluster.network.path();
         cluster.run_lifecycle("up", &[&"--network", &network, &"--policy", &policy, &workers]).assert_status(0);
         cluster
     }

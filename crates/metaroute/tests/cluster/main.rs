@@ -4,6 +4,7 @@ mod admin_requests;
 mod ambiguous_files;
 mod analysis;
 mod backups;
+mod bgp;
 mod checkouts;
 mod churn;
 mod clocks;

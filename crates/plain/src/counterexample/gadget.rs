@@ -130,7 +130,8 @@ impl Draft<'_> {
         }
     }
 
-    fn format_files(&self, rng: &mut ChaCha8Rng) -> NetworkFiles {
+    fn format_files(mut self, rng: &mut ChaCha8Rng) -> NetworkFiles {
+        self.candidates.separate_ases(&mut self.routers, &self.links);
         let origination = [self.candidates.prefix.to_string(), self.routers[ORIGIN].0.clone()];
         let origin_cells = self.candidates.choose_cells(Scope::Origin, End::Router, 0.0, rng);
         let router_rows = self.routers.iter().map(|(name, cells)| [std::slice::from_ref(name), cells].concat());

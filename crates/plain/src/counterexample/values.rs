@@ -31,6 +31,8 @@ pub(super) struct Candidates {
     /// Indexed by [`End`].
     pub(super) witness_names: [String; 2],
     pub(super) quoted_router_names: Vec<String>,
+    /// The attribute that identifies an AS in the policy's `hierarchy`.
+    as_attribute: Option<Attribute>,
 }
 
 struct Column {
@@ -46,7 +48,12 @@ impl Candidates {
     pub(super) fn new(program: &Program, witness: &WitnessValues) -> Self {
         let (names, attributes): (Vec<_>, Vec<_>) =
             program.attributes.iter().partition(|attribute| attribute.to_string() == "router.name");
+        let as_attribute = program.attributes.iter().find_map(|attribute| {
+            let AttributeSource::Level { hierarchy, .. } = &attribute.source else { return None };
+            program.attributes.iter().find(|other| other.scope == Scope::Router && other.name == hierarchy.as_column)
+        });
         Self {
+            as_attribute: as_attribute.cloned(),
             columns: attributes.into_iter().filter_map(|attribute| Column::new(program, attribute, witness)).collect(),
             prefix: witness.prefix.unwrap_or(DEFAULT_PREFIX),
             // A row with the names `router` and `neighbor` would read as a repeated header.
@@ -64,6 +71,32 @@ impl Candidates {
         let columns =
             self.columns.into_iter().chain(other.columns).unique_by(|column| (column.scope, column.name.clone()));
         Self { columns: columns.collect(), ..self }
+    }
+
+    /// With a `hierarchy`, gives two of `routers` the same AS exactly if internal `links` join them.
+    pub(super) fn separate_ases(
+        &self,
+        routers: &mut [(String, Cells)],
+        links: &[([usize; 2], [Cells; 2])],
+    ) -> Option<()> {
+        let attribute = self.as_attribute.as_ref()?;
+        let find_column = |scope, name: &str| self.list_columns(scope).iter().position(|column| column == name);
+        let (as_column, relation_column) =
+            (find_column(Scope::Router, &attribute.name)?, find_column(Scope::Link, "relation")?);
+        let mut groups = (0..routers.len()).collect_vec();
+        for (ends, _) in links.iter().filter(|(_, [cells, _])| cells[relation_column] == "internal") {
+            let [kept, merged] = ends.map(|end| groups[end]);
+            groups.iter_mut().filter(|group| **group == merged).for_each(|group| *group = kept);
+        }
+        let first_number = if let Domain::Integer { min, .. } = attribute.domain { min } else { 0 };
+        let mut cells = std::collections::BTreeMap::<usize, String>::new();
+        for ((_, router), group) in routers.iter_mut().zip(groups) {
+            let mut candidates =
+                [router[as_column].clone()].into_iter().chain((first_number..).map(|number| number.to_string()));
+            let unused = candidates.find(|cell| !cells.values().contains(cell))?;
+            router[as_column].clone_from(cells.entry(group).or_insert(unused));
+        }
+        Some(())
     }
 
     pub(super) fn list_columns(&self, scope: Scope) -> Vec<String> {

@@ -63,6 +63,11 @@ impl Signature {
         }
     }
 
+    pub(super) fn from_generated_number(name: &str, max: Value, span: Span) -> Self {
+        let kind = ComponentKind::Number { max, preference: Preference::Smaller };
+        Self { name: Some(name.to_owned()), ..Self::new(span, &GENERATED, kind, ValueType::from_max(max, span)) }
+    }
+
     /// Returns the set for one end of this component, which has `id`, if it is a sequence.
     pub(super) fn to_end(&self, id: ComponentId, end: End) -> Option<Self> {
         let ComponentKind::Sequence { members, .. } = &*self.kind else { return None };

@@ -12,8 +12,10 @@ const VALUES_PER_EXPRESSION: usize = 8;
 
 impl<'a> Checker<'a> {
     pub(super) fn complete_algebra(&mut self, outline: Outline<'a>) -> Option<Algebra> {
-        if let Body::RouteMap(terms) = outline.body {
-            return self.complete_route_map(outline, terms);
+        match outline.body {
+            Body::RouteMap(terms) => return self.complete_route_map(outline, terms),
+            Body::Hierarchy(_) => return self.complete_hierarchy(outline),
+            _ => {}
         }
         let initial_size = self.expanded_size;
         let kind = self.check_body(&outline);
@@ -57,7 +59,7 @@ impl<'a> Checker<'a> {
                 }
             }
             Body::Lex => AlgebraKind::Lex,
-            Body::RouteMap(_) => unreachable!("a route map is part of the actions of its components"),
+            Body::RouteMap(_) | Body::Hierarchy(_) => unreachable!("the caller completes these"),
             Body::Scoped(condition) => {
                 let condition = self.check_condition(condition);
                 self.allow_lists.finish_scope();

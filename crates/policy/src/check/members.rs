@@ -185,6 +185,8 @@ impl<'a> Checker<'a> {
     }
 
     fn is_item(&self, operand: Operand) -> bool {
-        operand.get_attribute().is_some_and(|id| self.program.attributes[id].source != crate::AttributeSource::Cell)
+        operand
+            .get_attribute()
+            .is_some_and(|id| matches!(self.program.attributes[id].source, crate::AttributeSource::Item { .. }))
     }
 }

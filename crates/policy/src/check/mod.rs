@@ -18,6 +18,7 @@ mod condition;
 mod declaration;
 mod domain;
 mod expand;
+mod hierarchy;
 mod list_attribute;
 mod members;
 mod narrowing;
@@ -217,6 +218,7 @@ impl<'a> Checker<'a> {
         self.declare_ends();
         self.start_tracing();
         let algebra = self.complete_algebra(outline)?;
+        self.check_hierarchy_position(&algebra)?;
         self.append_ends(algebra)
     }
 

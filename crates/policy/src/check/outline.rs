@@ -7,6 +7,7 @@ use foldhash::HashSet;
 use super::base::{BASE_CONSTRUCTORS, Signature, UNION_SELECTOR};
 use super::expand::Alias;
 use super::{Checker, Term};
+use crate::hierarchy::HierarchyLowering;
 use crate::limits::MAX_COMPONENT_COUNT;
 use crate::syntax::Items;
 use crate::syntax::ast::{Block, Call, Expr, ExprKind, RelativeSpan};
@@ -22,7 +23,7 @@ pub(super) struct Outline<'a> {
     pub children: Children<'a>,
 }
 
-type Children<'a> = Vec<Option<Outline<'a>>>;
+pub(super) type Children<'a> = Vec<Option<Outline<'a>>>;
 
 pub(super) enum Body<'a> {
     /// A base algebra, with or without `optional`.
@@ -32,6 +33,7 @@ pub(super) enum Body<'a> {
     Filter(&'a Items<(Expr, RelativeSpan)>),
     Union(Rules<'a>),
     RouteMap(Term<'a>),
+    Hierarchy(HierarchyLowering),
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +64,7 @@ pub(super) fn list_constructors() -> impl Iterator<Item = &'static str> {
 
 /// A definition with parameters hides those that [`list_constructors`] lacks, because a stored policy may have one.
 fn list_all_constructors() -> impl Iterator<Item = &'static str> {
-    list_constructors().chain(["route_map"])
+    list_constructors().chain(["route_map", "hierarchy"])
 }
 
 impl Outline<'_> {
@@ -151,6 +153,7 @@ impl<'a> Checker<'a> {
             "optional" => self.outline_optional(term, call)?,
             "filter" => self.outline_filter(term, call)?,
             "union" => self.outline_union(term, call)?,
+            "hierarchy" => self.outline_hierarchy(term, call)?,
             "route_map" => {
                 self.reject_block(term, call)?;
                 let ([algebra, terms], _) = self.bind_arguments(term, call, ["algebra", "terms"], None)?;
@@ -173,13 +176,18 @@ impl<'a> Checker<'a> {
                 format!("`{}(...)` must be followed by `{{ originate VALUE extend ACTION }}`", call.callee.text);
             return self.report_in(term, Diagnostic::error(term.span(), message));
         };
+        self.push_signature(term, call, signature)?;
+        Some(Rules { originate: term.with_expression(originate), extend: term.with_expression(extend) })
+    }
+
+    pub(super) fn push_signature(&mut self, term: Term<'a>, call: &'a Call, signature: Signature) -> Option<()> {
         if self.signatures.len() == MAX_COMPONENT_COUNT {
             self.is_aborted = true;
             let message = format!("the policy has more than {MAX_COMPONENT_COUNT} components");
             return self.report_in(term, Diagnostic::error(term.locate_span(call.callee.span), message));
         }
         self.signatures.push(signature);
-        Some(Rules { originate: term.with_expression(originate), extend: term.with_expression(extend) })
+        Some(())
     }
 
     fn outline_lex(&mut self, term: Term<'a>, call: &'a Call) -> Option<(Body<'a>, Children<'a>)> {

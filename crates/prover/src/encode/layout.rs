@@ -75,7 +75,10 @@ impl<'a> Layout<'a> {
             AlgebraKind::Base { component, .. } | AlgebraKind::Optional { component, .. } => {
                 self.visit_component(component, first)
             }
-            AlgebraKind::Lex | AlgebraKind::Scoped { .. } | AlgebraKind::Filter { .. } => {}
+            AlgebraKind::Lex
+            | AlgebraKind::Scoped { .. }
+            | AlgebraKind::Filter { .. }
+            | AlgebraKind::Hierarchy { .. } => {}
             AlgebraKind::Union { selector } => {
                 let ComponentKind::Ranked(arms) = &selector.kind else { unreachable!("a selector is ranked") };
                 for (&arm, child) in arms.iter().zip(&node.children) {

@@ -42,6 +42,10 @@ enum Relation {
 }
 
 impl Atom {
+    pub(crate) fn from_upper_bound(component: ComponentId, value: Value) -> Self {
+        Self { component, relation: Relation::AtMost, value }
+    }
+
     pub(crate) fn get_comparison(self) -> Option<Comparison> {
         match self.relation {
             Relation::AtLeast => Some(Comparison::GreaterOrEqual),
@@ -101,9 +105,12 @@ impl Invariant {
         self.clauses.iter().all(|clause| is_satisfied(clause, program, weight))
     }
 
-    /// Each clause as a condition of the policy language, sorted.
+    /// Each clause as a condition of the policy language, sorted. It omits those about the levels of a `hierarchy`.
     pub fn format_clauses(&self, program: &Program) -> Vec<String> {
-        self.format_with_names(program, |id| program.components[id].name.clone())
+        let is_written =
+            |(atom, _): &Literal| !program.components[atom.component].is_generated || atom.relation == Relation::Has;
+        let clauses = self.clauses.iter().filter(|clause| clause.iter().all(is_written)).cloned().collect();
+        Self { clauses }.format_with_names(program, |id| program.components[id].name.clone())
     }
 
     pub(crate) fn format_with_names(&self, program: &Program, get_name: impl Fn(ComponentId) -> String) -> Vec<String> {

@@ -1,0 +1,68 @@
+//! BGP policies on a cluster.
+
+use crate::common::{run_json, write_file};
+use crate::fixture::{TestCluster, assert_contains, summarize_phase, wait_until};
+use metaroute_testing::{create_rng, generate_hierarchy_network};
+use std::fs;
+use std::path::Path;
+use tempfile::TempDir;
+
+const POLICY: &str = r#"
+attribute router.asn: 1..99
+attribute link.relation: enum(customer, peer, provider, internal)
+attribute link.preference: 0..200
+let preference = local_preference(max = 200) { originate 200  extend if link.relation == internal then keep else set link.preference }
+let path = sequence(router.asn, max_length = 99) { originate []  extend if link.relation == internal then keep else prepend neighbor.asn }
+let hops = distance(max = 99) { originate 0  extend add 1 }
+let communities = tags(community, rank = none) { originate {}  extend keep }
+policy carriers = hierarchy(link.relation, by = router.asn, customers_above = 100,
+  route_map(lex(preference, path, hops, communities),
+    if link.relation == provider and route.communities has 64500:* then { preference: set 1, communities: remove 64500:* }
+    else if route.path last in asns("marked.txt") then { communities: insert 64500:1 }
+    else keep))
+"#;
+
+/// Waits until the running network has the routes that `simulate` gives, and returns their digest.
+#[track_caller]
+fn wait_for_simulated_routes(cluster: &TestCluster, policy: &Path) -> String {
+    let expected = &run_json(0, &[&"simulate", &policy, &"--network", &cluster.network.path()])["phases"][0];
+    wait_until(|| {
+        let audit = cluster.run_command(&[&"audit", &"--json"]).parse_json();
+        audit["is_complete"] == true && summarize_phase(&audit) == summarize_phase(expected)
+    });
+    expected["digest"].to_string()
+}
+
+#[test]
+fn hierarchy_with_a_route_map_follows_edits_and_refuses_a_cycle() {
+    let (network, sources) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let files = generate_hierarchy_network(&mut create_rng(1), 60);
+    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
+    let policy = write_file(&sources, "carriers.mr", POLICY);
+    write_file(&sources, "marked.txt", "AS1\n");
+    let cluster = TestCluster::start_with_policy(network, &policy, 2);
+    let first_digest = wait_for_simulated_routes(&cluster, &policy);
+
+    write_file(&sources, "marked.txt", String::from_iter((10..30).map(|asn| format!("AS{asn}\n"))));
+    cluster.run_json(0, &[&"rollout", &policy, &"--allow=loss", &"--allow=diversion", &"--allow=leak"]);
+    let second_digest = wait_for_simulated_routes(&cluster, &policy);
+    assert_ne!(first_digest, second_digest);
+
+    let row = files.links.lines().find(|row| row.contains(",customer,")).unwrap();
+    let ends: Vec<_> = row.split(',').take(2).collect();
+    let update_links = |links: String| {
+        fs::write(cluster.network.path().join("links.csv"), links).unwrap();
+        cluster.run_command(&[
+            &"network",
+            &"update",
+            &cluster.network.path(),
+            &"--allow=loss",
+            &"--allow=diversion",
+            &"--allow=leak",
+        ])
+    };
+    let output = update_links(format!("{}{},{},customer,1,120,80\n", files.links, ends[1], ends[0])).assert_status(2);
+    assert_contains(output.stderr, "its own indirect provider");
+    update_links(files.links.replace("customer,1,120", "peer,1,100")).assert_status(0);
+    assert_ne!(wait_for_simulated_routes(&cluster, &policy), second_digest);
+}

@@ -1,0 +1,166 @@
+//! `hierarchy(link.relation, by = AS, customers_above = N, ALGEBRA)`.
+
+use std::collections::BTreeSet;
+
+use super::base::Signature;
+use super::outline::{Body, Children, Outline};
+use super::{Checker, Term};
+use crate::hierarchy::{HierarchyLowering, LEVEL_COUNT, PreferenceColumn};
+use crate::limits::MAX_INTEGER;
+use crate::syntax::ast::{Call, ExprKind};
+use crate::{
+    Action, Algebra, AlgebraKind, Attribute, AttributeId, AttributeSource, Component, ComponentKind, Diagnostic,
+    Domain, Hierarchy, Operand, Operation, Preference, Relation, Scope, Value,
+};
+
+impl<'a> Checker<'a> {
+    pub(super) fn outline_hierarchy(&mut self, term: Term<'a>, call: &'a Call) -> Option<(Body<'a>, Children<'a>)> {
+        self.reject_block(term, call)?;
+        let parameters = ["relation", "algebra", "by", "customers_above"];
+        let ([relation, algebra, by, customers_above], _) = self.bind_arguments(term, call, parameters, None)?;
+        let (relation_attribute, relations) = self.check_relation(relation)?;
+        let as_attribute = self.check_required_attribute(by, Scope::Router)?;
+        let customers_above = self.check_integer(customers_above, "`customers_above`", 0..=MAX_INTEGER)?;
+        let (span, level) = (term.locate_span(call.callee.span), self.signatures.len());
+        self.push_signature(
+            term,
+            call,
+            Signature::from_generated_number("hierarchy level", 2 * LEVEL_COUNT - 1, span),
+        )?;
+        let (child, class) = (self.outline_algebra(algebra), self.signatures.len());
+        self.push_signature(term, call, Signature::from_generated_number("hierarchy class", 1, span))?;
+        let level_attributes = [("hierarchy height", 0), ("hierarchy depth", LEVEL_COUNT)].map(|(name, min)| {
+            let domain = Domain::Integer { min, max: min + LEVEL_COUNT - 1 };
+            let attribute = Attribute { name: name.to_owned(), domain, ..Attribute::from_router_name(span) };
+            self.program.attributes.push(attribute);
+            self.program.attributes.len() - 1
+        });
+        let lowering = HierarchyLowering {
+            span,
+            relation_attribute,
+            relations,
+            as_attribute,
+            customers_above,
+            level_attributes,
+            level,
+            class,
+        };
+        Some((Body::Hierarchy(lowering), vec![child]))
+    }
+
+    fn check_required_attribute(&mut self, term: Term<'a>, scope: Scope) -> Option<AttributeId> {
+        let term = self.expand_term(term)?;
+        let ExprKind::Field(field) = term.kind() else { return self.report_mismatch(term, "an attribute", &[]) };
+        let id = self.resolve_attribute(term, field)?.1.attribute?;
+        let attribute = &self.program.attributes[id];
+        if attribute.scope == scope && !attribute.is_optional {
+            return Some(id);
+        }
+        self.report_in(
+            term,
+            Diagnostic::error(term.span(), format!("expected a `{scope}` attribute that is not optional")),
+        )
+    }
+
+    fn check_relation(&mut self, term: Term<'a>) -> Option<(AttributeId, Vec<(Relation, Value)>)> {
+        let id = self.check_required_attribute(term, Scope::Link)?;
+        let find_relation = |&value: &Value| Some((Relation::from_name(&self.program.symbols[value as usize])?, value));
+        if let Attribute { name, domain: Domain::Enum(values), .. } = &self.program.attributes[id]
+            && name == "relation"
+            && let Some(relations) = values.iter().map(find_relation).collect()
+        {
+            return Some((id, relations));
+        }
+        let message = "expected `link.relation`, with values among `customer`, `peer`, `provider` and `internal`";
+        let note = "it is the only column that the two directions of a link mirror";
+        self.report_in(term, Diagnostic::error(term.span(), message).with_note(note))
+    }
+
+    pub(super) fn complete_hierarchy(&mut self, outline: Outline<'a>) -> Option<Algebra> {
+        let Body::Hierarchy(lowering) = outline.body else { unreachable!("the caller has matched the body") };
+        let child = self.complete_algebra(outline.children.into_iter().next().flatten()?)?;
+        let preference = child.flatten().0.swap_remove(0);
+        if self.signatures[child.components.start].constructor.name != "local_preference"
+            || !matches!(
+                preference,
+                Component { kind: ComponentKind::Number { preference: Preference::Larger, .. }, absent: None, .. }
+            )
+        {
+            let message =
+                "the first component within `hierarchy` must be a `local_preference` that prefers larger values";
+            return self.report_error(
+                Diagnostic::error(preference.span, message).with_related(lowering.span, "required here"),
+            );
+        }
+        let mut link_columns = BTreeSet::new();
+        let origin_columns = self.check_own_preferences(&preference.originate, lowering.customers_above)?;
+        let ([level_rules, class_rules], denials) =
+            lowering.build_rules(&preference.extend, &origin_columns, &mut link_columns);
+        let columns = link_columns.into_iter().map(|(operand, relation)| (operand, Some(relation)));
+        let name_column = |(operand, relation): (Operand, _)| {
+            let Attribute { scope, name, .. } = &self.program.attributes[operand.get_attribute()?];
+            Some(PreferenceColumn {
+                scope: *scope,
+                name: name.clone(),
+                is_of_neighbor: matches!(operand, Operand::Neighbor(_)),
+                relation,
+            })
+        };
+        let hierarchy = Hierarchy {
+            as_column: self.program.attributes[lowering.as_attribute].name.clone(),
+            customers_above: lowering.customers_above,
+            preference_columns: columns
+                .chain(origin_columns.into_iter().map(|operand| (operand, None)))
+                .filter_map(name_column)
+                .collect(),
+        };
+        for (id, is_height) in lowering.level_attributes.into_iter().zip([true, false]) {
+            self.program.attributes[id].source = AttributeSource::Level { hierarchy: hierarchy.clone(), is_height };
+        }
+        let [level, class] =
+            [(lowering.level, level_rules), (lowering.class, class_rules)].map(|(id, [originate, extend])| {
+                Some(Algebra::from_generated(id, self.signatures[id].to_component(originate, extend)?))
+            });
+        Some(Algebra {
+            kind: AlgebraKind::Hierarchy { hierarchy, denials: denials.into() },
+            name: outline.name,
+            span: outline.term.span(),
+            components: outline.components,
+            children: vec![level?, child, class?],
+        })
+    }
+
+    /// Returns the operands that `originate` assigns. Each constant must be in the upper band.
+    fn check_own_preferences(&mut self, originate: &Action, customers_above: Value) -> Option<Vec<Operand>> {
+        let assignments = originate.list_descendants().filter_map(|action| match *action {
+            Action::Apply(Operation::Set(operand), span) => Some((operand, span)),
+            _ => None,
+        });
+        self.check_each(assignments, |checker, (operand, span)| match operand {
+            Operand::Constant(value) if value <= customers_above => {
+                let message =
+                    format!("an own route has the preference {value}, but `customers_above` is {customers_above}");
+                let note = "it is exported like a customer's route, so it must rank above those of peers and providers";
+                checker.report_error(Diagnostic::error(span, message).with_note(note))
+            }
+            _ => Some(operand),
+        })
+    }
+
+    /// Fails if the policy has several hierarchies, or one that an operator can reset.
+    pub(super) fn check_hierarchy_position(&mut self, root: &Algebra) -> Option<()> {
+        let nodes = root.list_nodes();
+        let mut hierarchies = nodes.iter().filter(|node| matches!(node.kind, AlgebraKind::Hierarchy { .. }));
+        let Some(first) = hierarchies.next() else { return Some(()) };
+        let can_reset = |node: &&&Algebra| {
+            matches!(node.kind, AlgebraKind::Scoped { .. } | AlgebraKind::Union { .. })
+                && node.components.contains(&first.components.start)
+        };
+        let (culprit, message) = match (hierarchies.next(), nodes.iter().find(can_reset)) {
+            (Some(second), _) => (second, "a policy can have only one `hierarchy`"),
+            (_, Some(_)) => (first, "a `hierarchy` cannot be within `scoped` or `union`"),
+            _ => return Some(()),
+        };
+        self.report_error(Diagnostic::error(culprit.children[0].span, message))
+    }
+}
