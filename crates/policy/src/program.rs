@@ -99,6 +99,11 @@ impl Attribute {
         }
     }
 
+    /// Versions compare attributes by name, and a set has its items in another order than a sequence.
+    pub fn format_item_name(column: &str, index: usize, is_set: bool) -> String {
+        if is_set { format!("{column}{{{index}}}") } else { format!("{column}[{index}]") }
+    }
+
     /// Returns the name of its column, unless it has none or an earlier attribute stands for that.
     pub fn get_column(&self) -> Option<&str> {
         match &self.source {

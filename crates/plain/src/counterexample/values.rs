@@ -123,10 +123,12 @@ impl Column {
             false => item,
         };
         let witness_cells = [&scope_name, neighbor_name].map(|subject| {
-            let AttributeSource::Item { count, .. } = attribute.source else {
+            let AttributeSource::Item { count, is_set, .. } = attribute.source else {
                 return find_witness_cell(witness, subject, name).map(convert_item);
             };
-            let items = (0..count).filter_map(|index| find_witness_cell(witness, subject, &format!("{name}[{index}]")));
+            let items = (0..count).filter_map(|index| {
+                find_witness_cell(witness, subject, &Attribute::format_item_name(name, index, is_set))
+            });
             items.map(convert_item).reduce(|cell, item| format!("{cell} {item}").trim().to_owned())
         });
         let known = witness_cells.iter().flatten().filter(|cell| !cell.is_empty()).cloned();

@@ -29,9 +29,11 @@ impl<'a> Checker<'a> {
         )?;
         let (child, class) = (self.outline_algebra(algebra), self.signatures.len());
         self.push_signature(term, call, Signature::from_generated_number("hierarchy class", 1, span))?;
-        let level_attributes = [("hierarchy height", 0), ("hierarchy depth", LEVEL_COUNT)].map(|(name, min)| {
+        let level_attributes = [("height", 0), ("depth", LEVEL_COUNT)].map(|(name, min)| {
             let domain = Domain::Integer { min, max: min + LEVEL_COUNT - 1 };
-            let attribute = Attribute { name: name.to_owned(), domain, ..Attribute::from_router_name(span) };
+            // Versions compare attributes by name, and equal names must have equal values in one network.
+            let name = format!("{name} by {}", self.program.attributes[as_attribute].name);
+            let attribute = Attribute { name, domain, ..Attribute::from_router_name(span) };
             self.program.attributes.push(attribute);
             self.program.attributes.len() - 1
         });

@@ -21,7 +21,7 @@ pub(super) struct ListAttribute {
 pub(super) fn expand_items(attribute: Attribute) -> Vec<Attribute> {
     let AttributeSource::Item { ref column, count, is_set, .. } = attribute.source else { return vec![attribute] };
     let build_item = |index| Attribute {
-        name: format!("{column}[{index}]"),
+        name: Attribute::format_item_name(column, index, is_set),
         source: AttributeSource::Item { column: column.clone(), index, count, is_set },
         ..attribute.clone()
     };
