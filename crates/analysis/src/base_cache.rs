@@ -1,14 +1,14 @@
 //! Keeps converged bases between dry runs.
 
 use crate::cache::lock_computation;
-use crate::derivation::{build_model, derive_model, derive_simulation, is_model_of, is_simulation_of};
+use crate::derivation::{derive_simulation, is_model_of, is_simulation_of};
 use crate::error::Result;
 use crate::slice::list_base_destinations;
-use crate::{Base, BaseVersion, SliceSet};
+use crate::{Base, BaseVersion, ModelCache, SliceSet};
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
-use metaroute_policy::{Policy, Sources, poll_cancellation};
+use metaroute_policy::{ir::CompiledPolicy, poll_cancellation};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -37,6 +37,7 @@ pub enum Retention {
 pub(crate) struct BaseCache {
     /// From the oldest to the newest.
     entries: Mutex<Vec<Entry>>,
+    pub(crate) models: ModelCache,
 }
 
 #[derive(Clone)]
@@ -56,13 +57,13 @@ impl Entry {
         self.model().network().has_events_in_force()
     }
 
-    fn has_policy(&self, policy: &Arc<Policy>) -> bool {
-        Arc::ptr_eq(self.model().policy(), policy) || self.model().policy().sources == policy.sources
+    fn has_policy(&self, policy: &Arc<CompiledPolicy>) -> bool {
+        self.model().compiled_policy() == policy
     }
 
     /// Returns true if `old` can be derived from this entry as cheaply as it can be updated.
     fn supersedes(&self, old: &Self) -> bool {
-        match old.has_policy(self.model().policy()) {
+        match old.has_policy(self.model().compiled_policy()) {
             true => old.slices == self.slices && old.has_events() == self.has_events(),
             false => self.slices.includes(&old.slices),
         }
@@ -88,16 +89,14 @@ impl BaseCache {
             return Ok(base);
         }
         let _lock =
-            lock_computation((std::ptr::from_ref(self), slices, network.has_events_in_force(), &policy.sources.files));
+            lock_computation((std::ptr::from_ref(self), slices, network.has_events_in_force(), Arc::as_ptr(policy)));
         if let Some(base) = find_base() {
             return Ok(base);
         }
         let nearest = self.find_nearest(policy, network, &destinations);
         let same_model = self.list_entries().into_iter().find(|entry| is_model_of(entry.model(), policy, network));
-        let model = match same_model.as_ref().or(nearest.as_ref()) {
-            Some(entry) => derive_model(entry.model(), policy, network)?,
-            None => build_model(policy.clone(), network)?,
-        };
+        let model =
+            self.models.load_model(policy, network, same_model.as_ref().or(nearest.as_ref()).map(Entry::model))?;
         let previous = nearest.as_ref().map(|entry| &entry.base.simulation);
         let base = derive_base(nearest.as_ref(), derive_simulation(previous, model, &destinations, progress).0);
         poll_cancellation();
@@ -132,7 +131,7 @@ impl BaseCache {
     }
 
     /// Turns the proposals of `policy`, which is deployed, into bases.
-    pub(crate) fn accept_proposals(&self, policy: &Arc<Policy>) {
+    pub(crate) fn accept_proposals(&self, policy: &Arc<CompiledPolicy>) {
         let is_accepted = |entry: &mut Entry| entry.is_proposal && entry.has_policy(policy);
         let accepted = self.lock_entries().extract_if(.., is_accepted).collect_vec();
         accepted.into_iter().for_each(|entry| self.insert_base(Entry { is_proposal: false, ..entry }));
@@ -141,14 +140,19 @@ impl BaseCache {
     /// Implements [`Retention::Exclusive`] for a task that has loaded the base of `model`.
     pub(crate) fn retain_subsets(&self, model: &Model, slices: &SliceSet) {
         self.lock_entries().retain(|entry| {
-            entry.has_policy(model.policy())
+            entry.has_policy(model.compiled_policy())
                 && slices.includes(&entry.slices)
                 && (!entry.has_events() || model.network().has_events_in_force())
         });
     }
 
     /// Returns the entry that has the most of `destinations`, and among those the most similar one.
-    fn find_nearest(&self, policy: &Arc<Policy>, network: &Network, destinations: &[DestinationId]) -> Option<Entry> {
+    fn find_nearest(
+        &self,
+        policy: &Arc<CompiledPolicy>,
+        network: &Network,
+        destinations: &[DestinationId],
+    ) -> Option<Entry> {
         self.list_entries().into_iter().max_by_key(|entry| {
             let sample = destinations.iter().step_by(destinations.len() / SAMPLE_COUNT + 1);
             (
@@ -169,19 +173,17 @@ impl BaseCache {
         self.list_entries().into_iter().max_by_key(get_rank).map(|entry| entry.model().clone())
     }
 
-    pub(crate) fn find_policy(&self, sources: &Sources) -> Option<Arc<Policy>> {
-        let policies = self.list_entries().into_iter().rev().map(|entry| entry.model().policy().clone());
-        policies.dedup_by(Arc::ptr_eq).find(|policy| policy.sources == *sources)
-    }
-
     /// Lists the cached bases that have the policy and the network of `model`.
     pub(crate) fn list_simulations(&self, model: &Model) -> Vec<Simulation> {
         let simulations = self.list_entries().into_iter().map(|entry| entry.base.simulation);
-        simulations.filter(|simulation| is_model_of(simulation.model(), model.policy(), model.network())).collect()
+        simulations
+            .filter(|simulation| is_model_of(simulation.model(), model.compiled_policy(), model.network()))
+            .collect()
     }
 
     pub(crate) fn clear(&self) {
         self.lock_entries().clear();
+        self.models.clear();
     }
 
     fn list_entries(&self) -> Vec<Entry> {

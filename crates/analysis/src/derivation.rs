@@ -3,19 +3,23 @@
 use crate::error::{AnalysisError, Result};
 use metaroute_engine::{Model, Progress, Simulation, Totals};
 use metaroute_network::{DestinationId, Network};
-use metaroute_policy::Policy;
+use metaroute_policy::ir::CompiledPolicy;
 use std::sync::Arc;
 
-pub(crate) fn build_model(policy: Arc<Policy>, network: &Network) -> Result<Arc<Model>> {
-    Model::new(policy, network.clone()).map(Arc::new).map_err(AnalysisError::from_input)
+pub(crate) fn build_model(policy: Arc<CompiledPolicy>, network: &Network) -> Result<Arc<Model>> {
+    Model::build(policy, network.clone(), None).map(Arc::new).map_err(AnalysisError::from_input)
 }
 
 /// Returns the model of `policy` on `network`, which is `previous` if neither differs.
-pub(crate) fn derive_model(previous: &Arc<Model>, policy: &Arc<Policy>, network: &Network) -> Result<Arc<Model>> {
+pub(crate) fn derive_model(
+    previous: &Arc<Model>,
+    policy: &Arc<CompiledPolicy>,
+    network: &Network,
+) -> Result<Arc<Model>> {
     if is_model_of(previous, policy, network) {
         return Ok(previous.clone());
     }
-    previous.derive(policy.clone(), network.clone()).map(Arc::new).map_err(AnalysisError::from_input)
+    Model::build(policy.clone(), network.clone(), Some(previous)).map(Arc::new).map_err(AnalysisError::from_input)
 }
 
 /// Converges `model` for `destinations`, starting from `previous`. The totals have the route changes since `previous`.
@@ -26,7 +30,7 @@ pub(crate) fn derive_simulation(
     progress: &Progress,
 ) -> (Simulation, Totals) {
     let simulation = match previous {
-        Some(previous) if is_simulation_of(previous, model.policy(), model.network(), destinations) => {
+        Some(previous) if is_simulation_of(previous, model.compiled_policy(), model.network(), destinations) => {
             return (previous.clone(), Totals { route_change_count: 0, ..previous.totals().clone() });
         }
         Some(previous) => previous.apply_model(model, destinations, progress),
@@ -39,17 +43,13 @@ pub(crate) fn derive_simulation(
 /// Returns true if `simulation` is known to be the stable state of `policy` on `network`, for exactly `destinations`.
 pub(crate) fn is_simulation_of(
     simulation: &Simulation,
-    policy: &Arc<Policy>,
+    policy: &Arc<CompiledPolicy>,
     network: &Network,
     destinations: &[DestinationId],
 ) -> bool {
     is_model_of(simulation.model(), policy, network) && simulation.classes().has_destinations(destinations)
 }
 
-pub(crate) fn is_model_of(model: &Model, policy: &Arc<Policy>, network: &Network) -> bool {
-    model.network().shares_state_with(network) && has_policy(model, policy)
-}
-
-fn has_policy(model: &Model, policy: &Arc<Policy>) -> bool {
-    Arc::ptr_eq(model.policy(), policy) || model.policy().sources == policy.sources
+pub(crate) fn is_model_of(model: &Model, policy: &Arc<CompiledPolicy>, network: &Network) -> bool {
+    model.network().shares_state_with(network) && model.compiled_policy() == policy
 }

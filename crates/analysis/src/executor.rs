@@ -2,7 +2,7 @@
 
 use crate::base_cache::BaseCache;
 use crate::cache::get_or_compute;
-use crate::derivation::{build_model, derive_model, derive_simulation};
+use crate::derivation::derive_simulation;
 use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
 use crate::explain::explain_route;
@@ -11,23 +11,20 @@ use crate::recheck::Rechecker;
 use crate::slice::{SliceLayout, list_base_destinations};
 use crate::sweep::{FailureScope, LoadCache, SweepOutput, split_sweep_slice, sweep_slice};
 use crate::{
-    Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, Retention, Slice, SliceSet, SweepQuery, Task,
+    Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, ModelCache, Retention, Slice, SliceSet, SweepQuery, Task,
     compare_simulations,
 };
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
-use metaroute_policy::{Policy, Sources, compile, poll_cancellation, time_stage};
+use metaroute_policy::{Sources, ir::CompiledPolicy, poll_cancellation, time_stage};
 use metaroute_selector::list_destinations_within;
 use quick_cache::sync::Cache;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 /// The number of slice layouts that are kept.
 const CACHED_LAYOUT_COUNT: usize = 4;
-/// Besides those of the bases. Only the further slices of a job need its model again.
-const CACHED_MODEL_COUNT: usize = 2;
 
 /// A network with its identity.
 #[derive(Clone, Debug)]
@@ -39,22 +36,11 @@ pub struct NetworkState {
 
 /// Runs jobs on the current rayon pool. Several calls may run at once.
 pub struct Executor {
-    models: Cache<(u64, SourcesKey), Arc<Model>>,
     /// By epoch and prefix filter.
     layouts: Cache<(u64, Vec<IpNet>), Arc<SliceLayout>>,
     bases: BaseCache,
     rechecker: Rechecker,
     swept_loads: LoadCache,
-}
-
-#[derive(PartialEq, Eq)]
-struct SourcesKey(Arc<Sources>);
-
-/// Hashes only the lengths, since comparing a few entries is faster than hashing megabytes.
-impl Hash for SourcesKey {
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        self.0.files.values().for_each(|text| text.len().hash(hasher));
-    }
 }
 
 impl Default for Executor {
@@ -66,12 +52,16 @@ impl Default for Executor {
 impl Executor {
     pub fn new() -> Self {
         Self {
-            models: Cache::new(CACHED_MODEL_COUNT),
             layouts: Cache::new(CACHED_LAYOUT_COUNT),
             bases: BaseCache::default(),
             rechecker: Rechecker::default(),
             swept_loads: LoadCache::new(),
         }
+    }
+
+    /// A job takes its policies from there if they are in memory, and otherwise compiles them.
+    pub fn models(&self) -> &ModelCache {
+        &self.bases.models
     }
 
     /// Runs one of the slices that [`Job::plan_slices`] returned.
@@ -104,9 +94,6 @@ impl Executor {
         if slices.indexes().last().is_none_or(|&index| index >= slices.total_count()) {
             return Err(AnalysisError::Internal(format!("{slices:?} is out of range")));
         }
-        if job.task == Task::Compile {
-            return self.load_policy(&job.policy).map(|_| TaskOutput::Empty.into());
-        }
         let model = time_stage("worker: specialize for the links", || self.load_model(state, &job.policy))?;
         let output = match &job.task {
             Task::DryRun { version, base, events, assertions, overrides, sweep } => {
@@ -132,7 +119,6 @@ impl Executor {
                 let run = DryRun { model, version: 0, base, events, assertions, overrides, progress, on_phase: &drop };
                 self.run_dry_run(state, &run, None, (slices, retention)).map(|_| TaskOutput::Empty)?
             }
-            Task::Compile => unreachable!("it needs no model"),
             &Task::Recheck { is_complete } => {
                 TaskOutput::Recheck(self.recheck_slices(state, &model, (slices, is_complete), progress)?)
             }
@@ -147,7 +133,11 @@ impl Executor {
                 let converge_base = |sources| {
                     let base_model = match base_network.shares_state_with(&state.network) {
                         true => self.load_model(state, sources)?,
-                        false => build_model(self.load_policy(sources)?, base_network)?,
+                        false => self.models().load_model(
+                            &self.load_policy(sources)?,
+                            base_network,
+                            Some(simulation.model()),
+                        )?,
                     };
                     let destinations =
                         list_base_destinations(base_network, &state.network, &destinations, destination_slice);
@@ -211,7 +201,7 @@ impl Executor {
     /// Returns the routes of `model`, which is deployed.
     fn load_base(&self, state: &NetworkState, model: &Model, slices: &SliceSet, progress: &Progress) -> Result<Base> {
         let (version, destinations) = (BaseVersion::from(model), self.list_destinations(state, &[], slices)?);
-        self.bases.accept_proposals(model.policy());
+        self.bases.accept_proposals(model.compiled_policy());
         self.bases.load_base(&version, model.network(), slices, &destinations, progress)
     }
 
@@ -230,7 +220,6 @@ impl Executor {
         let Some(mismatch) = mismatch else { return Ok(base.totals().digest) };
         self.bases.clear();
         self.swept_loads.clear();
-        self.models.clear();
         Err(AnalysisError::Mismatch(mismatch))
     }
 
@@ -270,20 +259,12 @@ impl Executor {
     }
 
     fn load_model(&self, state: &NetworkState, sources: &Arc<Sources>) -> Result<Arc<Model>> {
-        get_or_compute(&self.models, (state.epoch, SourcesKey(sources.clone())), || {
-            let policy = self.load_policy(sources)?;
-            match self.bases.find_model(&state.network) {
-                Some(base) => derive_model(&base, &policy, &state.network),
-                None => build_model(policy, &state.network),
-            }
-        })
+        let similar = self.bases.find_model(&state.network);
+        self.models().load_model(&self.load_policy(sources)?, &state.network, similar.as_ref())
     }
 
-    fn load_policy(&self, sources: &Arc<Sources>) -> Result<Arc<Policy>> {
-        if let Some(policy) = self.bases.find_policy(sources) {
-            return Ok(policy);
-        }
-        time_stage("worker: compile", || compile(sources)).map(Arc::new).map_err(AnalysisError::from_input)
+    fn load_policy(&self, sources: &Sources) -> Result<Arc<CompiledPolicy>> {
+        self.models().load_policy(sources, || None)
     }
 
     /// Returns `slices` of the destinations that `blocks` cover, or of all destinations if `blocks` is empty.

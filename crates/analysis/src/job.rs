@@ -19,7 +19,7 @@ use std::{sync::Arc, time::Duration};
 /// leave many lanes of the slice's last block empty.
 const FULL_DIFF_SLICE_PAIRS: usize = 6_000_000;
 
-/// Beyond 8 slices of a dry run, each needs enough destinations to repay compiling the edit.
+/// Beyond 8 slices of a dry run, each needs enough destinations to repay deriving the model of the edit.
 const MIN_SLICE_DESTINATIONS: usize = 768;
 /// Each slice has a fixed cost for its worker and for the leader, so a large cluster runs several dry runs side by side
 /// instead of dividing each further.
@@ -57,15 +57,13 @@ pub enum Task {
     /// Converges some classes from empty tables, or all if `is_complete`. Fails, and discards the executor's caches, if a
     /// cached base differs.
     Recheck { is_complete: bool },
-    /// Only compiles the policy, which need not be proved yet, for a dry run that follows.
-    Compile,
 }
 
 impl Job {
     /// Divides the job. A dry run has one slice for each worker that it uses; a sweep or a full diff has many short ones.
     pub fn plan_slices(&self, network: &Network, worker_count: u32) -> Vec<Slice> {
         let count = match &self.task {
-            Task::DryRun { .. } | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck { .. } | Task::Compile => {
+            Task::DryRun { .. } | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck { .. } => {
                 let replica_count = (worker_count / MIN_WORKERS_PER_REPLICA).max(1);
                 let max_count = (network.destination_count() / MIN_SLICE_DESTINATIONS).max(8);
                 max_count.min((worker_count / replica_count) as usize)
@@ -85,7 +83,7 @@ impl Job {
         std::iter::once(&mut self.policy).chain(match &mut self.task {
             Task::DryRun { base, .. } | Task::Sweep { base, .. } => base.as_mut(),
             Task::FullDiff { base, .. } => Some(base),
-            Task::Explain(_) | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck { .. } | Task::Compile => None,
+            Task::Explain(_) | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck { .. } => None,
         })
     }
 }

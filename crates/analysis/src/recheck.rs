@@ -6,13 +6,13 @@ use crate::error::Result;
 use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
-use metaroute_policy::poll_cancellation;
+use metaroute_policy::{ir::CompiledPolicy, poll_cancellation};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 /// This many consecutive rechecks cover every cached route.
 pub const RECHECK_PART_COUNT: u32 = 8;
-/// The reference evaluator visits every rule at each hop, so it checks only a sample.
-const SAMPLE_DESTINATION_COUNT: usize = 4;
+/// The reference evaluator visits every rule at each hop, so it checks only a sample, on a worker that has compiled the sources.
+const SAMPLE_DESTINATION_COUNT: usize = 16;
 const SAMPLE_ROUTER_COUNT: usize = 32;
 
 /// Rechecks the tables that have changed, and in rotation those that a change may have missed.
@@ -48,11 +48,18 @@ impl Rechecker {
         let changed = base.classes().iter().flatten().copied().filter(is_changed);
         let rotating = part.iter().copied().filter(|&id| cached.iter().any(|cached| cached.get_class(id).is_some()));
         let destinations = changed.chain(rotating).sorted_unstable().dedup().collect_vec();
-        // The model of `base` may have been derived from another.
-        let model = build_model(base.model().policy().clone(), base.model().network())?;
-        let recomputed = Simulation::converge(model, &destinations, progress);
+        let mismatch = match select_policy(base) {
+            // The model of `base` may have been derived from another.
+            Some(policy) => {
+                let model = build_model(policy, base.model().network())?;
+                find_mismatch(&Simulation::converge(model, &destinations, progress), cached)
+            }
+            None => {
+                metaroute_policy::memo::clear_cache();
+                Some("the compiled policy differs from a compilation with an empty cache".to_owned())
+            }
+        };
         poll_cancellation();
-        let mismatch = find_compiler_mismatch(base).or_else(|| find_mismatch(&recomputed, cached));
         let next_part_index = (history.next_part_index + 1) % RECHECK_PART_COUNT;
         *self.lock_history() = History { next_part_index, base: mismatch.is_none().then(|| base.clone()) };
         Ok(mismatch)
@@ -63,13 +70,14 @@ impl Rechecker {
     }
 }
 
-/// A compilation takes as much memory as the policy, so only the slice with the first destination repeats it.
-fn find_compiler_mismatch(base: &Simulation) -> Option<String> {
-    let first = base.model().network().list_destinations().next()?;
-    (base.get_class(first).is_some() && !base.model().policy().matches_sources()).then(|| {
-        metaroute_policy::memo::clear_cache();
-        "the compiled policy differs from a compilation with an empty cache".to_owned()
-    })
+/// Returns the policy of `base`, unless it differs from a new compilation of its sources. That takes as much memory as the
+/// policy, so only the slice with the first destination compiles them.
+fn select_policy(base: &Simulation) -> Option<Arc<CompiledPolicy>> {
+    let (policy, first) = (base.model().compiled_policy(), base.model().network().list_destinations().next());
+    match first.and_then(|first| base.get_class(first)) {
+        Some(_) => policy.recompile().map(Arc::new),
+        None => Some(policy.clone()),
+    }
 }
 
 /// Describes the first fault of `recomputed`, or its first difference from one of `cached`, which have the same model.
@@ -83,6 +91,7 @@ fn find_mismatch(recomputed: &Simulation, cached: &[Simulation]) -> Option<Strin
     // The digest varies the sample between versions.
     let sample = destinations.iter().skip(recomputed.totals().digest as usize % step).step_by(step);
     let stride = network.router_count().div_ceil(SAMPLE_ROUTER_COUNT).max(1);
+    let sample = sample.filter(|_| recomputed.model().compiled_policy().get_policy().is_some());
     let violations = sample.flat_map(|&destination| recomputed.recheck_routes(destination, stride));
     if let Some(violation) = recomputed.totals().violations.iter().cloned().chain(violations).next() {
         return Some(format!("{}: {}", format_route(violation.destination, violation.router), violation.kind));
@@ -114,7 +123,11 @@ mod tests {
         let [recomputed, outdated] = ["a", "b"].map(|router| {
             let hops = "distance(max = 9) { originate 0  extend add 1 }";
             let text = format!("policy hops = filter({hops}) {{ deny neighbor.name == \"{router}\" }}");
-            let model = build_model(compile(&Sources::from_text("hops.mr", text)).unwrap().into(), &network).unwrap();
+            let model = build_model(
+                CompiledPolicy::new(compile(&Sources::from_text("hops.mr", text)).unwrap().into()).into(),
+                &network,
+            )
+            .unwrap();
             Simulation::converge(model, &[0], &Default::default())
         });
         assert_eq!(find_mismatch(&recomputed, std::slice::from_ref(&recomputed)), None);

@@ -3,14 +3,14 @@
 use crate::error::{AnalysisError, Result};
 use itertools::Itertools;
 use metaroute_network::{Network, Phase, RouterId, ScriptLine, ScriptLineKind};
-use metaroute_policy::{Policy, Sources};
+use metaroute_policy::{Policy, Sources, ir::CompiledPolicy};
 use metaroute_prover::{compute_compatibility_key, find_incompatibility};
 use std::sync::Arc;
 
 /// The network and the policy in force at some point of an events file.
 pub struct Scenario {
     pub network: Network,
-    pub policy: Arc<Policy>,
+    pub policy: Arc<CompiledPolicy>,
     pub version: u64,
     /// Whether a `rollout` event may deploy a policy that the prover rejects.
     pub allows_unsafe: bool,
@@ -21,7 +21,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn new(network: Network, policy: Arc<Policy>, version: u64) -> Self {
+    pub fn new(network: Network, policy: Arc<CompiledPolicy>, version: u64) -> Self {
         Self { network, policy, version, allows_unsafe: false, refused_rollouts: Vec::new(), versions: Vec::new() }
     }
 
@@ -61,7 +61,8 @@ impl Scenario {
     fn deploy_canary(&mut self, sources: &Sources, is_selected: &[bool]) -> Result<Option<String>, String> {
         let routers = 0..self.network.router_count() as RouterId;
         let mut versions = self.versions.clone();
-        versions.extend(self.versions.is_empty().then(|| (self.policy.clone(), routers.clone().collect())));
+        versions
+            .extend(self.versions.is_empty().then(|| (self.policy.load_policy().clone(), routers.clone().collect())));
         versions.iter_mut().for_each(|(_, routers)| routers.retain(|&router| !is_selected[router as usize]));
         let selected = routers.filter(|&router| is_selected[router as usize]);
         match versions.iter_mut().find(|(policy, _)| policy.sources == *sources) {
@@ -76,10 +77,11 @@ impl Scenario {
             return Ok(Some(reason));
         }
         versions.retain(|(_, routers)| !routers.is_empty());
-        self.policy = versions[1..].iter().try_fold(versions[0].0.clone(), |mixed, (policy, routers)| {
+        let mixed = versions[1..].iter().try_fold(versions[0].0.clone(), |mixed, (policy, routers)| {
             let names = routers.iter().map(|&router| self.network.get_router_name(router)).collect_vec();
             mixed.mix_version(policy, &names).map(Arc::new)
         })?;
+        self.policy = CompiledPolicy::new(mixed).into();
         self.versions = versions;
         Ok(None)
     }
@@ -93,7 +95,7 @@ impl Scenario {
         if !self.allows_unsafe && !metaroute_prover::is_accepted(&policy) {
             return Ok(Some("`metaroute check` rejects the policy".into()));
         }
-        self.policy = Arc::new(policy);
+        self.policy = CompiledPolicy::new(policy.into()).into();
         self.versions.clear();
         self.version += 1;
         Ok(None)

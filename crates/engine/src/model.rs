@@ -5,11 +5,9 @@ use crate::compile::{ExtensionId, Extensions, Functions, Layout};
 use crate::difference::ArcDifferenceCache;
 use crate::graph::Graph;
 use crate::translation::Translation;
-use metaroute_network::{
-    ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination, normalize_unicode,
-};
-use metaroute_policy::ir::{Member, ProgramDifference, Rank, Translator};
-use metaroute_policy::{Context, Fact, Operand, Policy, Value};
+use metaroute_network::{ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination};
+use metaroute_policy::ir::{CompiledPolicy, Member, ProgramDifference, Rank, Translator};
+use metaroute_policy::{Context, Fact, Operand, Policy, Program, Value};
 use std::sync::{Arc, OnceLock};
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
@@ -26,12 +24,10 @@ pub struct Model {
 
 /// A policy with the values that its attributes have in a network.
 pub(crate) struct BoundPolicy {
-    pub(crate) policy: Arc<Policy>,
+    pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) network: Network,
     pub(crate) bindings: Arc<Bindings>,
     pub(crate) translator: Arc<Translator>,
-    /// Whether the policy spells each symbol as the network does, so that its key depends on the network alone.
-    has_normal_symbols: bool,
 }
 
 /// How a policy and its network differ from those of an `old` model with the same registers.
@@ -47,20 +43,24 @@ pub(crate) struct Change<'a> {
 impl Model {
     /// Checks `network` against the declarations of `policy`, and compiles the policy for it.
     pub fn new(policy: Arc<Policy>, network: Network) -> Result<Self, NetworkError> {
-        Self::compile(policy, network, None)
+        Self::build(CompiledPolicy::new(policy).into(), network, None)
     }
 
     /// Returns a model with the layout, the classes and the routes of [`Self::new`]. It shares what has not changed.
     pub fn derive(&self, policy: Arc<Policy>, network: Network) -> Result<Self, NetworkError> {
-        Self::compile(policy, network, Some(self))
+        let policy = match self.compiled_policy().get_policy() {
+            Some(own) if Arc::ptr_eq(own, &policy) => self.compiled_policy().clone(),
+            _ => CompiledPolicy::new(policy).into(),
+        };
+        Self::build(policy, network, Some(self))
     }
 
-    fn compile(policy: Arc<Policy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
+    /// As [`Self::derive`] from `base`, or as [`Self::new`] without one.
+    pub fn build(policy: Arc<CompiledPolicy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
         let bound = BoundPolicy::new(policy, network, base.map(|base| &base.bound))?;
         let translation = base.map(|base| Translation::new(base.network(), &bound.network));
         let change = base.zip(translation.as_ref()).and_then(|(base, translation)| {
-            let programs =
-                ProgramDifference::from_rules(&base.policy().program, &base.bound.translator, &bound.translator)?;
+            let programs = ProgramDifference::from_rules(&base.bound.translator, &bound.translator)?;
             Some(Change::new(base, &bound, translation, programs.into()))
         });
         let functions = Functions::new(&bound, change.as_ref());
@@ -83,8 +83,18 @@ impl Model {
         })
     }
 
-    pub fn policy(&self) -> &Arc<Policy> {
+    pub fn compiled_policy(&self) -> &Arc<CompiledPolicy> {
         &self.bound.policy
+    }
+
+    /// See [`CompiledPolicy::declarations`].
+    pub fn declarations(&self) -> &Program {
+        self.bound.policy.declarations()
+    }
+
+    /// Returns the input of the reference evaluator. On a worker, the first call compiles the sources.
+    pub fn policy(&self) -> &Arc<Policy> {
+        self.bound.policy.load_policy()
     }
 
     pub fn network(&self) -> &Network {
@@ -111,38 +121,34 @@ impl Model {
 }
 
 impl BoundPolicy {
-    fn new(policy: Arc<Policy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
-        if let Some(base) =
-            base.filter(|base| Arc::ptr_eq(&base.policy, &policy) && base.network.shares_attributes_with(&network))
-        {
-            return Ok(Self {
-                policy,
-                network,
-                bindings: base.bindings.clone(),
-                translator: base.translator.clone(),
-                ..*base
-            });
-        }
-        let (program, same_network) =
-            (&policy.program, base.filter(|base| base.network.shares_attributes_with(&network)));
-        let bindings =
-            Arc::new(network.rebind(program, same_network.map(|base| (&*base.policy.program, &*base.bindings)))?);
-        let translator = Arc::new(Translator::new(program, bindings.symbols()));
-        let has_normal_symbols = program.symbols.iter().all(|symbol| normalize_unicode(symbol) == *symbol);
-        Ok(Self { policy, network, bindings, translator, has_normal_symbols })
+    fn new(policy: Arc<CompiledPolicy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
+        let base = base.filter(|base| base.network.shares_attributes_with(&network));
+        let (bindings, translator) = match base {
+            Some(base) if Arc::ptr_eq(&base.policy, &policy) => (base.bindings.clone(), base.translator.clone()),
+            Some(base) if base.policy.shares_declarations_with(&policy) => {
+                (base.bindings.clone(), base.translator.replace_rules(&policy).into())
+            }
+            _ => {
+                let base = base.map(|base| (base.policy.declarations(), &*base.bindings));
+                let bindings = network.rebind(policy.declarations(), base)?;
+                let translator = Translator::from_compiled(&policy, bindings.symbols());
+                (bindings.into(), translator.into())
+            }
+        };
+        Ok(Self { policy, network, bindings, translator })
     }
 
     /// Returns the function that gives the attribute values of `arc`.
     #[inline]
     pub(crate) fn read_arc(&self, arc: ArcId) -> impl Fn(Operand) -> Value {
-        let (program, network, bindings) = (&self.policy.program, &self.network, &*self.bindings);
+        let (program, network, bindings) = (self.policy.declarations(), &self.network, &*self.bindings);
         move |operand| ArcContext { program, network, bindings, arc, prefix: Default::default() }.get_value(operand)
     }
 
     /// Returns the function that gives the attribute values of `origination`.
     #[inline]
     pub(crate) fn read_origination(&self, origination: Origination) -> impl Fn(Operand) -> Value {
-        let (program, bindings) = (&self.policy.program, &*self.bindings);
+        let (program, bindings) = (self.policy.declarations(), &*self.bindings);
         move |operand| OriginContext { program, bindings, origination, prefix: Default::default() }.get_value(operand)
     }
 
@@ -159,13 +165,13 @@ impl BoundPolicy {
                 members,
             ))
         };
-        (0..self.policy.program.components.len()).map(originate_register).collect()
+        (0..self.policy.declarations().components.len()).map(originate_register).collect()
     }
 
     /// Whether the originations and their attributes are known to be the same.
     pub(crate) fn has_same_origin_values(&self, other: &Self) -> bool {
-        self.has_normal_symbols
-            && other.has_normal_symbols
+        self.policy.has_normal_symbols()
+            && other.policy.has_normal_symbols()
             && (self.network.shares_originations_with(&other.network)
                 || self.network.shares_attributes_with(&other.network))
     }
@@ -178,8 +184,8 @@ impl<'a> Change<'a> {
         translation: &'a Translation<'a>,
         programs: Arc<ProgramDifference>,
     ) -> Self {
-        let has_same_arc_values = old.bound.has_normal_symbols
-            && new.has_normal_symbols
+        let has_same_arc_values = old.bound.policy.has_normal_symbols()
+            && new.policy.has_normal_symbols()
             && old.network().shares_attributes_with(&new.network);
         Self { old, new, translation, programs, has_same_arc_values }
     }

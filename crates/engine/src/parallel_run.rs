@@ -122,11 +122,14 @@ impl<'a> ParallelRun<'a> {
         block.converge_in_phases(self.model, self.graph);
     }
 
-    /// If `is_rechecked`, the reference evaluator audits the first class too.
+    /// If `is_rechecked`, the reference evaluator audits the first class too, unless the policy was compiled on another node.
     fn save_tables(&self, block: &mut Block, is_rechecked: bool) -> Vec<Table> {
         let (mut tables, ties) = (block.save_tables(self.model, self.graph), block.list_ties(self.model, self.graph));
         tables.iter_mut().enumerate().for_each(|(lane, table)| table.ties = table.ties.apply_updates(&ties, lane));
-        if is_rechecked && tables[0].findings.violations.is_empty() {
+        if is_rechecked
+            && self.model.compiled_policy().get_policy().is_some()
+            && tables[0].findings.violations.is_empty()
+        {
             let destination = self.classes.get_destinations(block.classes()[0])[0];
             let router_count = (RECHECK_RULE_COUNT / (self.model.bound.translator.rule_count() + 1))
                 .clamp(1, MAX_RECHECK_ROUTER_COUNT);

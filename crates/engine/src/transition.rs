@@ -27,8 +27,7 @@ impl Simulation {
     pub fn apply_model(&self, model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
         let old_model = self.model();
         let translation = Translation::new(old_model.network(), model.network());
-        let has_same_policy =
-            Arc::ptr_eq(old_model.policy(), model.policy()) || old_model.policy().sources == model.policy().sources;
+        let has_same_policy = old_model.compiled_policy() == model.compiled_policy();
         let is_rollout = !has_same_policy || !translation.is_identity();
         let graph = self.derive_graph(&model, &translation);
         let find_old_class = |destination| self.get_class(translation.find_old_destination(destination)?);

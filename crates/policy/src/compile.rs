@@ -9,7 +9,7 @@ use crate::load::{FileKind, list_paths};
 use crate::memo::{Memoized, count_compilation, get_or_compute};
 use crate::parsed_files::{FileContent, ParsedFile};
 use crate::syntax::SyntaxSize;
-use crate::weak_cache::{Retained, run_isolated};
+use crate::weak_cache::Retained;
 use crate::{Algebra, Diagnostic, Diagnostics, Program, SourceText, Sources, Span};
 
 /// A policy that compiled. It has not yet been proved safe.
@@ -30,12 +30,9 @@ pub struct Policy {
 }
 
 impl Policy {
-    /// Whether a compilation of its sources that reuses nothing gives the same program. It is false only after a fault.
-    pub fn matches_sources(&self) -> bool {
-        run_isolated(|| check_sources(&self.sources, false))
-            .analysis
-            .policy
-            .is_some_and(|policy| policy.program == self.program)
+    /// Compiles `sources` without [`crate::memo`].
+    pub(crate) fn compile_uncached(sources: &Sources) -> Option<Self> {
+        check_sources(sources, false).analysis.policy.map(|policy| Self { sources: sources.clone(), ..policy })
     }
 }
 

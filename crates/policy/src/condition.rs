@@ -55,6 +55,11 @@ impl Condition {
 }
 
 impl Action {
+    /// `keep`, with no position.
+    pub(crate) fn create_keep() -> Self {
+        Self::Apply(crate::Operation::Keep, crate::Span::default())
+    }
+
     /// `if condition then .. else ..`.
     pub(crate) fn build_if(condition: &Condition, then: Self, otherwise: Self) -> Self {
         Self::build_first_match(vec![(condition.clone(), then)], |branch| &branch.0, otherwise)

@@ -29,6 +29,8 @@ const MAX_IDLE_RATIO: u64 = 2;
 /// The total size of the compilations that have ended.
 static COMPILED_BYTES: AtomicU64 = AtomicU64::new(0);
 
+static GENERATION: AtomicU64 = AtomicU64::new(0);
+
 /// A value, its size, and [`COMPILED_BYTES`] at its last use.
 type Entry = (Arc<dyn Any + Send + Sync>, usize, Arc<AtomicU64>);
 
@@ -97,8 +99,14 @@ pub fn is_cached<T: Memoized>(input: &impl Hash) -> bool {
     CACHE.contains_key(&compute_key::<T>(input))
 }
 
+/// Counts the calls of [`clear_cache`]. Another cache of the compiler's results has it in its keys.
+pub fn get_generation() -> u64 {
+    GENERATION.load(Relaxed)
+}
+
 /// Evicts every entry, so that a test or a benchmark can start cold.
 pub fn clear_cache() {
+    GENERATION.fetch_add(1, Relaxed);
     CACHE.retain(|_, _| false);
     clear_values();
 }

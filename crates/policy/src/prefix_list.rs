@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use compact_str::CompactString;
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use itertools::{EitherOrBoth, Itertools};
 
 use crate::ir::compute_fingerprint;
@@ -216,6 +216,47 @@ impl PrefixList {
             first_address_bits,
             content: NamedEntries { name: name.as_str().into(), entries }.into(),
         }
+    }
+
+    /// Returns a flag for a VRP table, then for each entry its family, its lengths, its address and its authorization.
+    pub(crate) fn encode_entries(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(1 + 8 * self.ranges().len() + 5 * self.entries.authorizations.len());
+        bytes.push(self.is_vrp_table().into());
+        for (index, &PrefixRange { prefix, min_length, max_length }) in self.ranges().iter().enumerate() {
+            bytes.extend([matches!(prefix, IpNet::V6(_)).into(), prefix.prefix_len(), min_length, max_length]);
+            match prefix {
+                IpNet::V4(prefix) => bytes.extend(prefix.addr().octets()),
+                IpNet::V6(prefix) => bytes.extend(prefix.addr().octets()),
+            }
+            if let Some(&Authorization { asn, max_length }) = self.entries.authorizations.get(index) {
+                bytes.extend(asn.to_le_bytes());
+                bytes.push(max_length);
+            }
+        }
+        bytes
+    }
+
+    /// The inverse of [`Self::encode_entries`]. The result has no name.
+    pub(crate) fn decode_entries(bytes: &[u8]) -> Option<Self> {
+        fn take_bytes<const COUNT: usize>(bytes: &mut &[u8]) -> Option<[u8; COUNT]> {
+            bytes.split_off(..COUNT)?.try_into().ok()
+        }
+        let (&is_vrp_table, mut rest) = bytes.split_first()?;
+        let (mut ranges, mut authorizations) = (Vec::with_capacity(rest.len() / 8), Vec::new());
+        while let Some([is_ipv6, length, min_length, max_length]) = take_bytes(&mut rest) {
+            let prefix = match is_ipv6 {
+                0 => IpNet::V4(Ipv4Net::new(take_bytes(&mut rest)?.into(), length).ok()?),
+                _ => IpNet::V6(Ipv6Net::new(take_bytes::<16>(&mut rest)?.into(), length).ok()?),
+            };
+            ranges.push(PrefixRange { prefix, min_length, max_length });
+            if is_vrp_table != 0 {
+                let [asn @ .., max_length] = take_bytes::<5>(&mut rest)?;
+                authorizations.push(Authorization { asn: u32::from_le_bytes(asn), max_length });
+            }
+        }
+        ranges.shrink_to_fit();
+        authorizations.shrink_to_fit();
+        Some(Self::from_sorted(String::new(), ranges, authorizations))
     }
 
     #[inline]

@@ -57,8 +57,8 @@ pub enum Scope {
     Origin,
 }
 
-/// A declared column of the network.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// A declared column of the network. Its serialized form has no spans.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attribute {
     pub scope: Scope,
     /// In lower case. See [`Self::get_column`].
@@ -67,8 +67,10 @@ pub struct Attribute {
     pub domain: Domain,
     pub is_optional: bool,
     /// The declaration, or the first use of `router.name`.
+    #[serde(skip)]
     pub span: Span,
     /// The quoted symbols that the policy uses as values of this attribute, each with its first use.
+    #[serde(with = "without_spans")]
     pub quoted_symbols: Vec<(Value, Span)>,
 }
 
@@ -114,8 +116,22 @@ impl Attribute {
     }
 }
 
+mod without_spans {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{Span, Value};
+
+    pub(super) fn serialize<S: Serializer>(symbols: &[(Value, Span)], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(symbols.iter().map(|(symbol, _)| symbol))
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(Value, Span)>, D::Error> {
+        Ok(Vec::deserialize(deserializer)?.into_iter().map(|symbol| (symbol, Span::default())).collect())
+    }
+}
+
 /// A set of values.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Domain {
     /// `min..=max`.
     Integer {
@@ -142,18 +158,19 @@ impl Domain {
 ///
 /// An integer or enum member may come from any attribute whose domain lies within `domain`. A symbol
 /// is either a value of `attribute` or a constant, which the network may lack.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MemberDomain {
     pub domain: Domain,
     /// The attribute that `domain` was taken from. Always present for symbols, and never for communities.
     pub attribute: Option<AttributeId>,
 }
 
-/// One factor of the lexicographic product.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// One factor of the lexicographic product. Its serialized form has no span and no actions.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Component {
     /// Unique in the program.
     pub name: String,
+    #[serde(skip)]
     pub span: Span,
     pub kind: ComponentKind,
     /// How the weight `absent` ranks, if the component is optional.
@@ -161,12 +178,14 @@ pub struct Component {
     /// The compiler has added it. It changes no router's selection, and reports omit it.
     pub is_generated: bool,
     /// Contains only `Set`, `SetMembers`, `Clear` and `Prohibit`, and never reads the route.
+    #[serde(skip, default = "Action::create_keep")]
     pub originate: Action,
+    #[serde(skip, default = "Action::create_keep")]
     pub extend: Action,
 }
 
 /// The weights of a component, and their order.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ComponentKind {
     /// Enum values, best first. The weight is the value, not its index.
     Ranked(Vec<Value>),
@@ -179,14 +198,14 @@ pub enum ComponentKind {
 }
 
 /// Which of two numbers is better.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Preference {
     Smaller,
     Larger,
 }
 
 /// Whether `absent` ranks strictly before or strictly after every other weight.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum AbsentRank {
     Best,
     Worst,
@@ -200,7 +219,7 @@ pub struct Denial {
 }
 
 /// A value that does not depend on the route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Operand {
     Constant(Value),
     Link(AttributeId),
@@ -232,7 +251,7 @@ pub enum Action {
 }
 
 /// A primitive action. Only `Prohibit`, `Set` and `SetMembers` act on an absent weight.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Operation {
     Keep,
     Prohibit,
@@ -292,14 +311,14 @@ pub enum Condition {
 }
 
 /// What a condition reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
     Route(ComponentId),
     Operand(Operand),
 }
 
 /// A comparison operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Comparison {
     Equal,
     NotEqual,

@@ -1,20 +1,21 @@
 //! Times each stage between an edit's sources and its model, on one thread: `benchmark_versions NETWORK POLICY EDIT...`.
 //! An edit is a policy file or a network directory. The last line has the median of each stage, in milliseconds.
 //!
-//! The first three stages are those of the leader. A worker applies the patch, compiles, derives the model, and repairs
-//! its slice, which here has one class of the network in `SLICE_COUNT` (default 1,000).
+//! The first four stages are those of the leader. A worker applies the patches, decodes the policy, derives the model, and
+//! repairs its slice, which here has one origin of the network in `SLICE_COUNT` (default 1,000).
 
 use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
 
+use anyhow::Context;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::Network;
-use metaroute_policy::{Sources, compile};
-use metaroute_protocol::{Blob, BlobPatch};
+use metaroute_policy::{Sources, compile, ir::CompiledPolicy};
+use metaroute_protocol::{Blob, BlobPatch, Bytes};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const STAGES: [&str; 7] = ["diff", "prove", "patch", "compile", "model", "repair", "drop"];
+const STAGES: [&str; 9] = ["compile", "prove", "encode", "diff", "patch", "decode", "model", "repair", "drop"];
 
 enum Edit {
     Policy(BlobPatch),
@@ -76,19 +77,23 @@ fn run_edits<'a>(
     slice_count: u64,
 ) -> anyhow::Result<()> {
     println!("{}", STAGES.map(|stage| format!("{stage:>9}")).concat());
-    let (mut times, sources, progress) = (StageTimes::default(), deployed.decode_shared()?, Progress::default());
-    let policy = Arc::new(times.time_stage("compile", || compile(&sources))?);
-    times.time_stage("prove", || metaroute_prover::check_root(&policy));
-    let model = Arc::new(times.time_stage("model", || Model::new(policy, network.clone()))?);
+    let (mut times, progress) = (StageTimes::default(), Progress::default());
+    let sources = deployed.decode_arc()?;
+    let leader_blobs = [deployed.clone(), compile_policy(deployed, &sources, &mut times)?];
+    // A copy shares nothing with the leader's blob, as on another node.
+    let worker_blobs = [deployed.clone(), Blob::from(Bytes::from(leader_blobs[1].clone()))];
+    let policy = times.time_stage("decode", || CompiledPolicy::decode(&worker_blobs[1], sources));
+    let policy = Arc::new(policy.context("the compiled policy is malformed")?);
+    let model = Arc::new(times.time_stage("model", || Model::build(policy, network.clone(), None))?);
     let destinations = list_destinations(&network, slice_count);
     let base = times.time_stage("repair", || Simulation::converge(model, &destinations, &progress));
-    println!("{}  {:016x}  cold, {} classes", times.format_times(), base.totals().digest, base.classes().len());
+    println!("{}  {:016x}  {:9} B  cold", times.format_times(), base.totals().digest, leader_blobs[1].id().length);
 
     let mut all_times = Vec::new();
     for (edit, path) in edits {
         let mut times = StageTimes::default();
-        let digest = run_edit(&base, deployed, edit, slice_count, &mut times)?;
-        println!("{}  {digest:016x}  {}", times.format_times(), path.display());
+        let (digest, byte_count) = run_edit(&base, [&leader_blobs, &worker_blobs], edit, slice_count, &mut times)?;
+        println!("{}  {digest:016x}  {byte_count:9} B  {}", times.format_times(), path.display());
         all_times.push(times);
     }
     let compute_median = |stage: usize| {
@@ -99,31 +104,46 @@ fn run_edits<'a>(
     Ok(())
 }
 
-/// Returns the digest of the slice.
+fn compile_policy(blob: &Blob, sources: &Sources, times: &mut StageTimes) -> anyhow::Result<Blob> {
+    let policy = times.time_stage("compile", || compile(sources))?;
+    times.time_stage("prove", || metaroute_prover::check_root(&policy));
+    times.time_stage("encode", || blob.compile_policy()).context("the policy has an error")
+}
+
+/// Returns the digest of the slice, and the length of the patches. Each node has the deployed sources and their compilation.
 #[inline(never)]
 fn run_edit(
     base: &Simulation,
-    deployed: &Blob,
+    [leader_blobs, worker_blobs]: [&[Blob; 2]; 2],
     edit: &Edit,
     slice_count: u64,
     times: &mut StageTimes,
-) -> anyhow::Result<u64> {
-    let (policy, network) = match edit {
-        Edit::Inventory(network) => (base.model().policy().clone(), network),
+) -> anyhow::Result<(u64, u64)> {
+    let (policy, network, byte_count) = match edit {
+        Edit::Inventory(network) => (base.model().compiled_policy().clone(), network, 0),
         Edit::Policy(patch) => {
-            let sources: Sources =
-                times.time_stage("patch", || patch.apply(deployed).expect("the patch is right").decode_shared())?;
-            times.time_stage("diff", || BlobPatch::compute(deployed, &Blob::from_value(sources.clone())));
-            let policy = Arc::new(times.time_stage("compile", || compile(&sources))?);
-            times.time_stage("prove", || metaroute_prover::check_root(&policy));
-            times.time_stage("drop", || drop(sources));
-            (policy, base.model().network())
+            let sources: Sources = patch.apply(&leader_blobs[0]).context("the patch is wrong")?.decode_shared()?;
+            let blob = times.time_stage("diff", || Blob::from_value(sources.clone()));
+            let blobs = [blob.clone(), compile_policy(&blob, &sources, times)?];
+            let (mut received, mut byte_count) = (Vec::new(), 0);
+            for side in 0..2 {
+                let patch = times.time_stage("diff", || BlobPatch::compute(&leader_blobs[side], &blobs[side]));
+                let patch = patch.context("the edit is too large")?;
+                byte_count += patch.blob.id().length;
+                received.push(
+                    times.time_stage("patch", || patch.apply(&worker_blobs[side])).context("the patch is wrong")?,
+                );
+            }
+            let policy =
+                times.time_stage("decode", || CompiledPolicy::decode(&received[1], received[0].decode_arc().ok()?));
+            times.time_stage("drop", || drop(received));
+            (Arc::new(policy.context("the compiled policy is malformed")?), base.model().network(), byte_count)
         }
     };
     let destinations = list_destinations(network, slice_count);
-    let model = Arc::new(times.time_stage("model", || base.model().derive(policy, network.clone()))?);
+    let model = Arc::new(times.time_stage("model", || Model::build(policy, network.clone(), Some(base.model())))?);
     let simulation = times.time_stage("repair", || base.apply_model(model, &destinations, &Progress::default()));
     let digest = simulation.totals().digest;
     times.time_stage("drop", || drop(simulation));
-    Ok(digest)
+    Ok((digest, byte_count))
 }

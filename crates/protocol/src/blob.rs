@@ -56,6 +56,8 @@ struct Node {
     id: BlobId,
     content: NodeContent,
     children: Vec<Blob>,
+    /// The offset after each child, from the start of this node.
+    child_ends: Vec<u64>,
     /// The result of [`Blob::decode_shared`].
     value: OnceLock<Box<dyn Any + Send + Sync>>,
 }
@@ -74,6 +76,11 @@ impl Blob {
 
     /// Builds the tree of `value`, and keeps `value` for [`Self::decode_shared`].
     pub fn from_value(value: impl SharedValue) -> Self {
+        Self::from_arc(Arc::new(value))
+    }
+
+    /// As [`Self::from_value`], without a copy.
+    pub fn from_arc(value: Arc<impl SharedValue>) -> Self {
         let blob = value.build_tree();
         blob.0.value.get_or_init(|| Box::new(Some(value)));
         blob
@@ -81,13 +88,18 @@ impl Blob {
 
     pub(crate) fn from_node(bytes: Bytes, children: Vec<Self>) -> Self {
         let mut id = BlobId::compute(&bytes);
-        id.length += children.iter().map(|child| child.id().length).sum::<u64>();
-        Self(Arc::new(Node { id, content: NodeContent::Bytes(bytes), children, value: OnceLock::new() }))
+        let append_child = |child: &Self| {
+            id.length += child.id().length;
+            id.length
+        };
+        let (child_ends, content) = (children.iter().map(append_child).collect(), NodeContent::Bytes(bytes));
+        Self(Arc::new(Node { id, content, children, child_ends, value: OnceLock::new() }))
     }
 
     pub(crate) fn from_text(text: TextChunk) -> Self {
         let id = BlobId::new(text.id(), text.len() as u64);
-        Self(Arc::new(Node { id, content: NodeContent::Text(text), children: Vec::new(), value: OnceLock::new() }))
+        let (children, child_ends, value) = Default::default();
+        Self(Arc::new(Node { id, content: NodeContent::Text(text), children, child_ends, value }))
     }
 
     pub(crate) fn from_leaf(bytes: Vec<u8>) -> Self {
@@ -99,10 +111,16 @@ impl Blob {
 
     /// The inverse of [`Self::from_value`]. It keeps the value as long as the blob.
     pub fn decode_shared<T: SharedValue>(&self) -> Result<T, BlobError> {
-        let cached = self.0.value.get_or_init(|| Box::new(T::decode_tree(self))).downcast_ref::<Option<T>>();
+        self.decode_arc().map(Arc::unwrap_or_clone)
+    }
+
+    /// As [`Self::decode_shared`], without a copy.
+    pub fn decode_arc<T: SharedValue>(&self) -> Result<Arc<T>, BlobError> {
+        let decode = || T::decode_tree(self).map(Arc::new);
+        let cached = self.0.value.get_or_init(|| Box::new(decode())).downcast_ref::<Option<Arc<T>>>();
         cached
             .cloned()
-            .unwrap_or_else(|| T::decode_tree(self))
+            .unwrap_or_else(decode)
             .ok_or(BlobError::Malformed(self.id(), postcard::Error::DeserializeBadEncoding))
     }
 
@@ -124,6 +142,10 @@ impl Blob {
 
     pub(crate) fn children(&self) -> &[Self] {
         &self.0.children
+    }
+
+    pub(crate) fn child_ends(&self) -> &[u64] {
+        &self.0.child_ends
     }
 
     /// The inverse of [`Self::encode`].
@@ -229,6 +251,11 @@ impl BlobStore {
     /// See [`Blob::decode_shared`].
     pub fn decode_shared<T: SharedValue>(&self, id: BlobId) -> Result<T, BlobError> {
         self.0.get(&id).ok_or(BlobError::Missing(id))?.decode_shared()
+    }
+
+    /// See [`Blob::decode_arc`].
+    pub fn decode_arc<T: SharedValue>(&self, id: BlobId) -> Result<Arc<T>, BlobError> {
+        self.0.get(&id).ok_or(BlobError::Missing(id))?.decode_arc()
     }
 
     /// Returns the stored blobs among `ids`.

@@ -2,11 +2,11 @@
 //!
 //! Computing or applying a patch reads only the nodes that the two blobs do not share.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::blob_tree::find_overlap;
 use crate::byte_patch::BytePatch;
@@ -89,11 +89,19 @@ impl Piece {
 
 /// Lists the offset in `old` and the range in `new` of each shared subtree, and then the ends of both blobs.
 fn list_shared_nodes(old: &Blob, new: &Blob) -> Vec<(u64, Range<u64>)> {
-    let (mut old_nodes, mut shared, mut old_end) = (BTreeSet::new(), Vec::new(), 0);
-    old.visit_nodes(0, &mut |node, offset| old_nodes.insert((node.id(), offset)));
+    let (mut old_offsets, mut shared, mut old_end) =
+        (foldhash::HashMap::<_, SmallVec<[u64; 1]>>::default(), Vec::new(), 0);
+    let candidates = old.list_candidates((new.id(), new), |node, children| {
+        children.extend(node.list_child_positions(0).map(|((id, _), child)| (id, child)))
+    });
+    old_offsets.reserve(candidates.len());
+    candidates.into_iter().for_each(|((id, offset), _)| old_offsets.entry(id).or_default().push(offset));
+    old_offsets.values_mut().for_each(|offsets| offsets.sort_unstable());
     new.visit_nodes(0, &mut |node, offset| {
-        let find_copy = |start| old_nodes.range((node.id(), start)..=(node.id(), u64::MAX)).next();
-        let Some(&(id, old_start)) = find_copy(old_end).or_else(|| find_copy(0)) else { return true };
+        let id = node.id();
+        let Some(offsets) = old_offsets.get(&id) else { return true };
+        // Of several copies, the next one continues the last range.
+        let old_start = *offsets.get(offsets.partition_point(|&start| start < old_end)).unwrap_or(&offsets[0]);
         shared.push((old_start, offset..offset + id.length));
         old_end = old_start + id.length;
         false

@@ -3,10 +3,11 @@
 //! The bytes of a *tree* are its header, which lists the identifiers of its children, and then the bytes of each child. Its
 //! hash is that of the header alone. So two versions share their equal subtrees, and neither is hashed again.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
+use foldhash::HashMap;
 
 use crate::blob::{Blob, BlobId};
 
@@ -17,9 +18,13 @@ const PREAMBLE_LENGTH: u64 = 32;
 /// The hash and the length of a child.
 const ENTRY_LENGTH: u64 = 24;
 
+/// A node, and the offset of its bytes in those of the root.
+pub(crate) type Position = (BlobId, u64);
+
 impl Blob {
     pub(crate) fn from_children(children: Vec<Self>) -> Self {
-        let mut header = TREE_MARKER.to_vec();
+        let mut header = Vec::with_capacity((PREAMBLE_LENGTH + ENTRY_LENGTH * children.len() as u64) as usize);
+        header.put_slice(TREE_MARKER);
         header.put_u32(children.len() as u32);
         for child in &children {
             header.put_u128(child.id().get_hash());
@@ -52,12 +57,56 @@ impl Blob {
     pub(crate) fn read_range(&self, range: Range<u64>) -> Option<Vec<u8>> {
         let length = range.end.checked_sub(range.start).filter(|_| range.end <= self.id().length)?;
         let mut bytes = Vec::with_capacity(length as usize);
-        self.visit_nodes(0, &mut |node, offset| {
-            let own_bytes = node.get_own_bytes();
-            bytes.extend_from_slice(&own_bytes[find_overlap(&range, offset, own_bytes.len())]);
-            offset < range.end && offset + node.id().length > range.start
-        });
+        self.append_range(&range, 0, &mut bytes);
         Some(bytes)
+    }
+
+    /// Appends the part of `range` that lies in this node, which starts at `offset`.
+    fn append_range(&self, range: &Range<u64>, offset: u64, bytes: &mut Vec<u8>) {
+        let own_bytes = self.get_own_bytes();
+        bytes.extend_from_slice(&own_bytes[find_overlap(range, offset, own_bytes.len())]);
+        let first = self.child_ends().partition_point(|&end| offset + end <= range.start);
+        for (child, end) in self.children()[first..].iter().zip(&self.child_ends()[first..]) {
+            let start = offset + end - child.id().length;
+            if start >= range.end {
+                break;
+            }
+            child.append_range(range, start, bytes);
+        }
+    }
+
+    /// Lists the children of this node, which starts at `offset`, without reading them.
+    pub(crate) fn list_child_positions(&self, offset: u64) -> impl Iterator<Item = (Position, &Self)> {
+        let header = if self.children().is_empty() { &[] } else { self.get_own_bytes() };
+        parse_child_positions(header, offset).zip(self.children())
+    }
+
+    /// Lists the nodes that another tree is likely to share: the root, and the children of each node that the other tree lacks
+    /// at the same depth. So the time follows the changed nodes. `list_children` reads a node of the other tree, which is `root`.
+    pub(crate) fn list_candidates<T>(
+        &self,
+        root: (BlobId, T),
+        mut list_children: impl FnMut(T, &mut Vec<(BlobId, T)>),
+    ) -> Vec<(Position, &Self)> {
+        let (mut candidates, mut level_start, mut others) = (vec![((self.id(), 0), self)], 0, vec![root]);
+        while level_start < candidates.len() {
+            let level = std::mem::replace(&mut level_start, candidates.len())..candidates.len();
+            let mut is_shared: HashMap<_, _> =
+                candidates[level.clone()].iter().map(|((id, _), _)| (*id, false)).collect();
+            for (id, node) in std::mem::take(&mut others) {
+                match is_shared.get_mut(&id) {
+                    Some(is_shared) => *is_shared = true,
+                    None => list_children(node, &mut others),
+                }
+            }
+            for index in level {
+                let ((id, offset), node) = candidates[index];
+                if !is_shared[&id] {
+                    candidates.extend(node.list_child_positions(offset));
+                }
+            }
+        }
+        candidates
     }
 
     /// Builds blob `id` from the nodes of `known` and those that `read_node` returns for an identifier and an offset, in the
@@ -67,7 +116,7 @@ impl Blob {
         known: impl IntoIterator<Item = &'a Self>,
         mut read_node: impl FnMut(BlobId, u64) -> Option<Vec<u8>>,
     ) -> Option<Self> {
-        let mut nodes = HashMap::new();
+        let mut nodes = HashMap::default();
         known.into_iter().for_each(|blob| blob.visit_nodes(0, &mut |node, _| nodes.insert(node.id(), node).is_none()));
         assemble_node(id, 0, &nodes, &mut read_node)
     }
@@ -78,9 +127,19 @@ impl Blob {
         known: Option<&Self>,
         read_range: impl Fn(Range<u64>) -> Option<Vec<u8>>,
     ) -> Option<Self> {
-        Self::assemble_nodes(id, known, |id, offset| {
-            let preamble = read_range(offset..offset + id.length.min(PREAMBLE_LENGTH))?;
-            read_range(offset..offset.checked_add(parse_header_length(&preamble).unwrap_or(id.length))?)
+        let read_header_length = |(id, offset): Position| {
+            Some(parse_header_length(&read_range(offset..offset.checked_add(id.length.min(PREAMBLE_LENGTH))?)?))
+        };
+        let list_children = |position @ (_, offset): Position, children: &mut Vec<_>| {
+            let header = read_header_length(position)
+                .flatten()
+                .and_then(|length| read_range(offset..offset.checked_add(length)?));
+            children.extend(parse_child_positions(&header.unwrap_or_default(), offset).map(|child| (child.0, child)));
+        };
+        let candidates = known.map(|known| known.list_candidates((id, (id, 0)), list_children)).unwrap_or_default();
+        let known = candidates.into_iter().map(|((id, _), node)| (id, node)).collect();
+        assemble_node(id, 0, &known, &mut |id, offset| {
+            read_range(offset..offset.checked_add(read_header_length((id, offset))?.unwrap_or(id.length))?)
         })
     }
 }
@@ -109,6 +168,15 @@ pub(crate) fn find_overlap(range: &Range<u64>, offset: u64, length: usize) -> Ra
     start..end
 }
 
+/// Yields the children in `header`, which starts at `offset`. It may be empty.
+fn parse_child_positions(header: &[u8], offset: u64) -> impl Iterator<Item = Position> {
+    let entries = header.get(PREAMBLE_LENGTH as usize..).unwrap_or_default().chunks_exact(ENTRY_LENGTH as usize);
+    entries.scan(offset + header.len() as u64, |offset, mut entry| {
+        let id = BlobId::new(entry.get_u128(), entry.get_u64());
+        Some((id, std::mem::replace(offset, offset.saturating_add(id.length))))
+    })
+}
+
 /// Returns `None` for the start of a leaf.
 fn parse_header_length(bytes: &[u8]) -> Option<u64> {
     Some(PREAMBLE_LENGTH + ENTRY_LENGTH * u64::from(bytes.strip_prefix(TREE_MARKER)?.try_get_u32().ok()?))
@@ -128,11 +196,8 @@ fn assemble_node(
         return Some(Blob::from_leaf(bytes)).filter(|blob| blob.id() == id);
     }
     (BlobId::compute(&bytes).get_hash() == id.get_hash()).then_some(())?;
-    let (mut offset, mut children) = (offset + bytes.len() as u64, Vec::new());
-    for mut entry in bytes[PREAMBLE_LENGTH as usize..].chunks_exact(ENTRY_LENGTH as usize) {
-        let child_id = BlobId::new(entry.get_u128(), entry.get_u64());
-        children.push(assemble_node(child_id, offset, known, read_node)?);
-        offset += child_id.length;
-    }
-    Some(Blob::from_children(children)).filter(|blob| blob.id() == id)
+    let children =
+        parse_child_positions(&bytes, offset).map(|(id, offset)| assemble_node(id, offset, known, read_node));
+    let children = children.collect::<Option<_>>()?;
+    Some(Blob::from_node(bytes.into(), children)).filter(|blob| blob.id() == id)
 }

@@ -6,7 +6,7 @@ use metaroute_analysis::Job;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, BlobId, BlobStore, MAX_DIRECT_LENGTH, PatchReference};
+use crate::{Blob, BlobId, BlobStore, CompiledReference, MAX_DIRECT_LENGTH, PatchReference};
 
 /// Its length is bounded, and cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -14,7 +14,9 @@ pub struct EncodedJob {
     /// A `Job` whose sources are empty.
     contents: BlobId,
     /// One for each of [`Job::sources_mut`].
-    source_ids: Vec<BlobId>,
+    pub source_ids: Vec<BlobId>,
+    /// For a job about an edit: the deployed policy, and those of the job. Workers already have the policy of any other job.
+    pub compiled: Vec<CompiledReference>,
     /// Each gives a blob that the job needs, from a deployed one.
     pub patches: Vec<PatchReference>,
     /// The small ones among `contents` and the patches.
@@ -23,20 +25,35 @@ pub struct EncodedJob {
 
 impl EncodedJob {
     /// Adds the blobs that the result names to `blobs`, which has the `deployed` policy. Leaves the policies of `job` empty.
+    /// An edited policy is compiled, which takes long unless [`Blob::compile_policy`] has recently been called for it.
     pub fn new(job: &mut Job, deployed: Option<&(BlobId, Arc<Sources>)>, blobs: &mut BlobStore) -> Self {
         let insert_sources = |sources: Arc<Sources>| match deployed {
             Some((id, deployed)) if *deployed == sources => *id,
-            _ => blobs.insert(Blob::from_value(Arc::unwrap_or_clone(sources))),
+            _ => blobs.insert(Blob::from_arc(sources)),
         };
         let source_ids: Vec<_> = job.sources_mut().map(std::mem::take).map(insert_sources).collect();
         let contents = blobs.insert(Blob::encode(job));
-        let mut encoded =
-            Self { contents, source_ids: source_ids.clone(), patches: Vec::new(), inline_blobs: Vec::new() };
+        let (compiled, patches, inline_blobs) = Default::default();
+        let mut encoded = Self { contents, source_ids: source_ids.clone(), compiled, patches, inline_blobs };
         encoded.inline_blob(contents, blobs);
-        if let Some(&(deployed, _)) = deployed {
-            source_ids.into_iter().for_each(|id| encoded.add_patch(deployed, id, blobs));
+        let deployed = deployed.map(|&(id, _)| id);
+        if source_ids.iter().all(|&id| Some(id) == deployed) {
+            return encoded;
+        }
+        let deployed_compiled = deployed.and_then(|id| encoded.add_compiled_policy(id, blobs));
+        for id in source_ids.into_iter().filter(|&id| Some(id) != deployed) {
+            let compiled = encoded.add_compiled_policy(id, blobs);
+            for (old, new) in deployed.map(|old| (old, id)).into_iter().chain(deployed_compiled.zip(compiled)) {
+                encoded.add_patch(old, new, blobs);
+            }
         }
         encoded
+    }
+
+    fn add_compiled_policy(&mut self, sources: BlobId, blobs: &mut BlobStore) -> Option<BlobId> {
+        let compiled = blobs.insert(blobs.get(sources)?.compile_policy()?);
+        self.compiled.push(CompiledReference { sources, compiled });
+        Some(compiled)
     }
 
     /// Lets workers derive blob `new` from `old`, if they differ little.
@@ -53,13 +70,14 @@ impl EncodedJob {
 
     /// Lists the blobs that decoding needs.
     pub fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.source_ids.iter().copied().chain([self.contents])
+        let compiled = self.compiled.iter().map(|reference| reference.compiled);
+        self.source_ids.iter().copied().chain(compiled).chain([self.contents])
     }
 
     pub fn decode(&self, blobs: &BlobStore) -> anyhow::Result<Job> {
         let mut job: Job = blobs.decode(self.contents)?;
         for (sources, &id) in job.sources_mut().zip(&self.source_ids) {
-            *sources = Arc::new(blobs.decode_shared(id)?);
+            *sources = blobs.decode_arc(id)?;
         }
         Ok(job)
     }

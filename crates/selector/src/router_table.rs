@@ -2,7 +2,7 @@
 
 use metaroute_engine::Model;
 use metaroute_network::{Network, normalize_unicode, parse_integer};
-use metaroute_policy::{Domain, Policy, Scope};
+use metaroute_policy::{Domain, Program, Scope};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, collections::BTreeMap};
 
@@ -19,8 +19,8 @@ enum ColumnType {
 pub struct ColumnTypes(BTreeMap<String, ColumnType>);
 
 impl ColumnTypes {
-    pub fn new(policy: &Policy) -> Self {
-        let types = policy.program.attributes.iter().filter_map(|attribute| {
+    pub fn new(program: &Program) -> Self {
+        let types = program.attributes.iter().filter_map(|attribute| {
             let column_type = match &attribute.domain {
                 Domain::Enum(_) => ColumnType::Enum,
                 Domain::Integer { .. } => ColumnType::Integer,
@@ -54,7 +54,7 @@ pub struct RouterTable<'a> {
 
 impl<'a> RouterTable<'a> {
     pub fn new(model: &'a Model) -> Self {
-        Self { network: model.network(), types: ColumnTypes::new(model.policy()) }
+        Self { network: model.network(), types: ColumnTypes::new(model.declarations()) }
     }
 
     /// Returns true only if every selector matches the same routers in `other`.

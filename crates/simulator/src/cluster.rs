@@ -140,7 +140,7 @@ impl<L: ControlModel> Cluster<L> {
     pub(crate) fn start_worker(&mut self, id: WorkerId) {
         self.kill_worker(id);
         let Disk { snapshot, is_marked_stopped, .. } = self.get_disk(id).clone();
-        let (boot_id, networks) = (self.rng.random(), Arc::new(NetworkCache::default()));
+        let (boot_id, caches) = (self.rng.random(), Arc::new(Caches::default()));
         self.get_disk(id).boot_id = boot_id;
         let options = WorkerOptions {
             id,
@@ -152,8 +152,8 @@ impl<L: ControlModel> Cluster<L> {
             heartbeat_interval: Duration::from_millis(250),
             failure_timeout: FAILURE_TIMEOUT,
         };
-        let (worker, routing) = (Worker::new(self.now, options, snapshot), Routing::new(id, boot_id, networks.clone()));
-        let runner = TaskRunner::new(networks);
+        let (worker, routing) = (Worker::new(self.now, options, snapshot), Routing::new(id, boot_id, caches.clone()));
+        let runner = TaskRunner::new(caches);
         self.processes.insert(id, Process { worker, routing, runner, is_step_scheduled: false, backlog: None });
         self.send_input(id, Input::Timeout);
     }

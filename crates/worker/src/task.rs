@@ -1,14 +1,14 @@
 //! Runs jobs on the analysis executor.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use metaroute_analysis::{AnalysisError, Executor, JobOutput, NetworkState};
 use metaroute_engine::Progress;
 use metaroute_policy::{Timings, catch_panic, time_stage};
-use metaroute_protocol::{
-    Blob, BlobStore, JobError, JobPriority, JobRequest, NetworkCache, NetworkReference, encode_value,
-};
+use metaroute_protocol::{Blob, BlobStore, JobError, JobPriority, JobRequest, NetworkReference, encode_value};
+
+use crate::caches::{Caches, load_policy};
 
 /// A computation, with every blob that it needs.
 #[derive(Debug)]
@@ -37,14 +37,13 @@ impl From<JobPriority> for Pool {
 
 /// Runs tasks on the current rayon pool. Several calls may run at once.
 pub struct TaskRunner {
-    networks: Arc<NetworkCache>,
-    executor: Mutex<Arc<Executor>>,
+    caches: Arc<Caches>,
 }
 
 impl TaskRunner {
-    /// Creates a runner that shares `networks` with routing.
-    pub fn new(networks: Arc<NetworkCache>) -> Self {
-        Self { networks, executor: Mutex::default() }
+    /// Creates a runner that shares `caches` with routing.
+    pub fn new(caches: Arc<Caches>) -> Self {
+        Self { caches }
     }
 
     /// Blocks until `task` has finished.
@@ -56,22 +55,20 @@ impl TaskRunner {
         })
     }
 
-    /// After a panic or a mismatch, later tasks get a new executor. Running ones could refill the caches of the old one with
-    /// results that they have derived from a faulty entry.
+    /// After a panic or a mismatch, later tasks get a new executor.
     pub(crate) fn use_executor<T>(
         &self,
         compute: impl FnOnce(&Arc<Executor>) -> anyhow::Result<T>,
     ) -> Result<T, JobError> {
-        let lock_executor = || self.executor.lock().unwrap_or_else(PoisonError::into_inner);
-        let executor = lock_executor().clone();
+        let executor = self.caches.get_executor();
         let result = catch_panic(|| compute(&executor)).map_err(|error| {
-            *lock_executor() = Arc::default();
+            self.caches.discard_executor();
             JobError::Failed(error.to_string())
         })?;
         result.map_err(|error| match error.downcast_ref() {
             Some(AnalysisError::Input(message)) => JobError::Input(message.clone()),
             Some(error @ AnalysisError::Mismatch(_)) => {
-                *lock_executor() = Arc::default();
+                self.caches.discard_executor();
                 JobError::Mismatch(error.to_string())
             }
             _ => JobError::Failed(format!("{error:#}")),
@@ -85,9 +82,12 @@ impl TaskRunner {
         progress: &Progress,
     ) -> anyhow::Result<JobOutput> {
         let job = time_stage("worker: apply the patch", || request.job.decode(blobs))?;
+        let load_policy = |&sources| load_policy(executor, sources, &request.job.compiled, blobs);
+        // The executor finds these while they are held. The base comes first, because the edit shares its parts.
+        let _policies: Vec<_> = request.job.source_ids.iter().rev().map(load_policy).collect::<Result<_, _>>()?;
         let state = self.load_state(&request.network, blobs)?;
         let base_network = match &request.base_network {
-            Some(reference) => &self.networks.load_network(reference, blobs)?,
+            Some(reference) => &self.caches.networks.load_network(reference, blobs)?,
             None => &state.network,
         };
         let output = executor.run_slices(&state, base_network, &job, (&request.slices, request.retention), progress)?;
@@ -96,6 +96,6 @@ impl TaskRunner {
 
     fn load_state(&self, reference: &NetworkReference, blobs: &BlobStore) -> anyhow::Result<NetworkState> {
         let epoch = Blob::encode(reference).id().get_hash() as u64;
-        Ok(NetworkState { epoch, network: self.networks.load_network(reference, blobs)? })
+        Ok(NetworkState { epoch, network: self.caches.networks.load_network(reference, blobs)? })
     }
 }

@@ -167,7 +167,7 @@ impl Assertions {
         if self.is_empty() && self.exceptions.is_empty() {
             return Ok(());
         }
-        let read_types = |sources| compile(sources).map(|policy| ColumnTypes::new(&policy)).unwrap_or_default();
+        let read_types = |sources| compile(sources).map(|policy| ColumnTypes::new(&policy.program)).unwrap_or_default();
         let versions = std::iter::once(version).chain(base);
         self.validate_names(
             versions.map(|(network, sources)| RouterTable { network, types: read_types(sources) }).collect(),

@@ -54,7 +54,8 @@ impl Base {
     pub(super) fn differs_only_in_policy(&self, other: &Simulation) -> bool {
         let network = other.model().network();
         network.shares_state_with(self.simulation.model().network())
-            && ColumnTypes::new(other.model().policy()) == ColumnTypes::new(self.simulation.model().policy())
+            && ColumnTypes::new(other.model().declarations())
+                == ColumnTypes::new(self.simulation.model().declarations())
             && self.simulation.classes().has_same_destinations(other.classes())
     }
 

@@ -16,7 +16,7 @@ use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Sl
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
 use metaroute_network::{DestinationId, EventScript, Network};
-use metaroute_policy::{Policy, poll_cancellation, time_stage};
+use metaroute_policy::{ir::CompiledPolicy, poll_cancellation, time_stage};
 pub(crate) use output::DryRunOutput;
 use output::{PhaseOutput, StateOutput};
 use rayon::prelude::*;
@@ -26,13 +26,13 @@ pub use validation::validate_new_assertions;
 /// The policy and the network that a change is compared with.
 #[derive(Clone)]
 pub struct BaseVersion {
-    pub policy: Arc<Policy>,
+    pub policy: Arc<CompiledPolicy>,
     pub network: Network,
 }
 
 impl From<&Model> for BaseVersion {
     fn from(model: &Model) -> Self {
-        Self { policy: model.policy().clone(), network: model.network().clone() }
+        Self { policy: model.compiled_policy().clone(), network: model.network().clone() }
     }
 }
 
@@ -64,7 +64,7 @@ impl DryRun<'_> {
             output.explain_changes(|| {
                 let changed = PathEvaluator::new(&self.model);
                 Ok(CauseFinder::new([
-                    PathEvaluator::bind(policy.clone(), network, Some(&changed))?.into(),
+                    PathEvaluator::bind(policy.load_policy().clone(), network, Some(&changed))?.into(),
                     changed.into(),
                 ]))
             })?;
@@ -93,7 +93,7 @@ impl DryRun<'_> {
     ) -> Result<(DryRunOutput, Simulation)> {
         let network = self.model.network();
         self.events
-            .validate(network, &[&self.model.policy().program], metaroute_prover::is_accepted)
+            .validate(network, &[self.model.declarations()], metaroute_prover::is_accepted)
             .map_err(AnalysisError::from_input)?;
         let mut run = SliceRun::new(self, slices.clone(), destinations);
         let load_base = |base| bases.load_base(base, network, slices, &run.destinations, self.progress);
@@ -126,10 +126,10 @@ impl DryRun<'_> {
     }
 
     fn validate_assertions(&self) -> Result<()> {
-        let base = self.base.as_ref().map(|base| (&base.network, &base.policy.sources));
+        let base = self.base.as_ref().map(|base| (&base.network, base.policy.sources()));
         validate_new_assertions(
             self.assertions,
-            (self.model.network(), &self.model.policy().sources),
+            (self.model.network(), self.model.compiled_policy().sources()),
             base,
             self.events,
         )
@@ -140,11 +140,7 @@ impl DryRun<'_> {
     }
 
     fn list_warnings(&self) -> Vec<String> {
-        let policy = self.model.policy();
-
-        let diagnostics = policy.warnings.iter().chain(self.model.bindings().warnings());
-        diagnostics
-            .map(|warning| format!("{}: {}", policy.sources.locate_span(warning.span), warning.message))
+        (self.model.compiled_policy().format_warnings(self.model.bindings().warnings()).into_iter())
             .chain(self.model.network().list_file_warnings())
             .chain(self.assertions.list_missing_base_warnings().filter(|_| self.base.is_none()))
             .collect()
@@ -182,17 +178,17 @@ impl<'a> SliceRun<'a> {
         }
         let network = models[1].network().without_events();
         // A base policy that does not fit the inventory alone is in the nearest state that it fits.
-        let base_network = models[0].network().retain_required_events(&models[0].policy().program);
+        let base_network = models[0].network().retain_required_events(models[0].declarations());
         self.output.warnings.extend(base_network.list_events_in_force().first().map(|event| {
             format!(
                 "the base policy does not fit the inventory alone, so it keeps events such as `{event}` in every state"
             )
         }));
-        let version = BaseVersion { policy: models[0].policy().clone(), network: base_network };
+        let version = BaseVersion { policy: models[0].compiled_policy().clone(), network: base_network };
         let mut destinations = self.destinations.clone();
         destinations.retain(|destination| network.list_destinations().contains(destination));
         let base = bases.load_base(&version, &network, &self.slices, &destinations, progress)?;
-        let model = derive_model(changed.model(), changed.model().policy(), &network);
+        let model = derive_model(changed.model(), changed.model().compiled_policy(), &network);
         let Some(model) = self.record_error(None, "the policy does not fit", model)? else { return Ok(None) };
         let (simulation, totals) = derive_simulation(Some(&base.simulation), model.clone(), &destinations, progress);
         self.compare_state(None, Some(&base), &simulation, 0)?;
@@ -205,7 +201,8 @@ impl<'a> SliceRun<'a> {
     /// Applies each phase of the events to the change and to the base. Returns the final routes of the change.
     fn run_phases(&mut self, base: Option<Base>, mut simulation: Simulation, bases: &BaseCache) -> Result<Simulation> {
         let DryRun { events, progress, version, .. } = *self.inputs;
-        let create_scenario = |model: &Model| Scenario::new(model.network().clone(), model.policy().clone(), version);
+        let create_scenario =
+            |model: &Model| Scenario::new(model.network().clone(), model.compiled_policy().clone(), version);
         let mut scenario = create_scenario(simulation.model());
         let initial = base.is_some().then(|| simulation.clone());
         let mut judged_policy = scenario.policy.clone();
@@ -254,12 +251,14 @@ impl<'a> SliceRun<'a> {
             return Ok(());
         };
         let network = model.network().without_events();
-        let model = derive_model(model, model.policy(), &network);
+        let model = derive_model(model, model.compiled_policy(), &network);
         let Some(model) = self.record_error(Some(phase), "the policy does not fit without events", model)? else {
             return Ok(());
         };
-        let base =
-            Some(BaseVersion { network: base.network.retain_required_events(&base.policy.program), ..base.clone() });
+        let base = Some(BaseVersion {
+            network: base.network.retain_required_events(base.policy.declarations()),
+            ..base.clone()
+        });
         let destinations = self.destinations.iter().copied().filter(|id| network.list_destinations().contains(id));
         let run = DryRun { model, base, events: &EventScript::default(), on_phase: &|_| (), ..*self.inputs };
         let (mut output, _) = run.run_slices(&self.slices, destinations.collect(), bases)?;

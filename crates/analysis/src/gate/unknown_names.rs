@@ -19,7 +19,7 @@ pub(crate) fn list_new_unknown_names(
 }
 
 fn list_unknown_names(model: &Model) -> BTreeSet<String> {
-    let (program, network, bindings) = (&model.policy().program, model.network(), model.bindings());
+    let (program, network, bindings) = (model.declarations(), model.network(), model.bindings());
     let mut names = BTreeSet::new();
     if bindings.warnings().is_empty() {
         return names;

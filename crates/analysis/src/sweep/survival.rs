@@ -58,7 +58,7 @@ pub(crate) fn check_survival(
     // A version is compared with itself to learn what it violates, so no prefix may be skipped.
     let (model, prefixes) = (versions[CHANGE].0.model(), match_prefixes(versions));
     let is_unchanged =
-        versions.get(BASE).is_some_and(|(base, _)| is_model_of(base.model(), model.policy(), model.network()));
+        versions.get(BASE).is_some_and(|(base, _)| is_model_of(base.model(), model.compiled_policy(), model.network()));
     for (kinds, check_indexes) in checks_by_kinds {
         let mut members = list_members(&prefixes, NEW, &list_destinations(versions));
         members.extend(list_members(&prefixes, OLD, &list_removed_destinations(versions)));
@@ -238,7 +238,7 @@ impl<'a> SurvivalChecker<'a> {
         let model = self.sides[BASE].classes.simulations[0].model();
         let (network, progress) = (model.network().without_events(), &Progress::default());
         let load_model = || {
-            let model = derive_model(model, model.policy(), &network).ok()?;
+            let model = derive_model(model, model.compiled_policy(), &network).ok()?;
             let index = NetworkIndex::load(&Assertions::default(), &model, None);
             Some((model, index))
         };

@@ -7,7 +7,7 @@ use metaroute_analysis::Scenario;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_engine::Model;
 use metaroute_network::{Event, EventScript, Network, Phase, ScriptLine, ScriptLineKind};
-use metaroute_policy::{Policy, compile, poll_cancellation};
+use metaroute_policy::{compile, ir::CompiledPolicy, poll_cancellation};
 use metaroute_prover::is_accepted;
 
 use super::Intent;
@@ -17,7 +17,7 @@ impl Intent {
     /// Checks a whole events file, which may take seconds.
     pub(crate) fn validate_events(&self, state: &State, script: &EventScript) -> ApiResult<()> {
         let policies = compile_policies(state)?;
-        let programs = policies.iter().map(|policy| &*policy.program).collect_vec();
+        let programs = policies.iter().map(|policy| policy.declarations()).collect_vec();
         // A cancelled proof ends the validation with an error that no client reads.
         script.validate(&self.network, &programs, is_accepted).map_err(ApiError::bad_input)?;
         policies
@@ -45,7 +45,7 @@ fn check_batches(script: &EventScript, mut scenario: Scenario) -> ApiResult<()> 
 }
 
 /// Compiles the policies that an event must fit: the committed one, and any that is being prepared.
-pub(super) fn compile_policies(state: &State) -> ApiResult<Vec<Arc<Policy>>> {
+pub(super) fn compile_policies(state: &State) -> ApiResult<Vec<Arc<CompiledPolicy>>> {
     let committed = state.get_active().map(|active| active.sources);
     let prepared =
         state.get_last_reserved().filter(|rollout| rollout.inventory.is_none() && !rollout.rollback_inventory);
@@ -53,7 +53,7 @@ pub(super) fn compile_policies(state: &State) -> ApiResult<Vec<Arc<Policy>>> {
     let prepared = prepared.and_then(Rollout::get_reserved_sources).filter(|&id| state.blobs.contains(id));
     let compile_policy = |id| {
         let sources = state.blobs.decode_shared(id).map_err(ApiError::internal)?;
-        compile(&sources).map(Arc::new).map_err(ApiError::internal)
+        compile(&sources).map(|policy| CompiledPolicy::new(policy.into()).into()).map_err(ApiError::internal)
     };
     committed.into_iter().chain(prepared).dedup().map(compile_policy).collect()
 }
@@ -64,6 +64,6 @@ pub(super) fn has_attributes(event: &Event) -> bool {
 }
 
 /// Builds the model as a worker does, which checks the declarations and the engine's limits.
-pub(super) fn check_model(policy: &Arc<Policy>, network: &Network) -> ApiResult<()> {
-    Model::new(policy.clone(), network.clone()).map(drop).map_err(ApiError::bad_input)
+pub(super) fn check_model(policy: &Arc<CompiledPolicy>, network: &Network) -> ApiResult<()> {
+    Model::build(policy.clone(), network.clone(), None).map(drop).map_err(ApiError::bad_input)
 }

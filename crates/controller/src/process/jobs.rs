@@ -12,13 +12,10 @@ use metaroute_analysis::{DIFF_CSV_HEADER, DiffRows, JobOutput, JobReport, Task};
 use metaroute_api::{ApiError, ApiResult, Caller, CsvStream, Deadline, run_computation};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Bytes, DiffRequest, Timeout};
-use std::sync::{Arc, LazyLock};
-use tokio::task::JoinSet;
+use std::sync::Arc;
 
 /// The slices of a full diff that are computed ahead of the client.
 const DIFF_PREFETCH_COUNT: usize = 8;
-/// A smaller policy compiles faster than a job is dispatched.
-const MIN_EARLY_COMPILE_BYTES: usize = 256 << 10;
 
 impl Controller {
     /// Plans the task that `create_task` returns for what a rollout of `policy` would deploy, or else for the committed
@@ -39,32 +36,6 @@ impl Controller {
             Ok(snapshot.intent.plan_job(policy, create_task(&snapshot.intent)?))
         })
         .await
-    }
-
-    /// Has the workers compile `policy` while the leader compiles and proves it, until the result is dropped. In a burst
-    /// they have no idle time for that, and after a merge they would need another policy.
-    pub(super) fn start_compile_job(
-        self: &Arc<Self>,
-        intent: &Arc<Intent>,
-        policy: Option<&Sources>,
-        base: &Base,
-    ) -> impl Send + use<> {
-        /// Has a clone for each verdict in progress.
-        static VERDICTS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
-        let (verdicts, mut tasks) = (VERDICTS.clone(), JoinSet::new());
-        let base_version = base.base_version.or(base.policy_checkout.as_ref().map(|checkout| checkout.version));
-        if let Some(policy) = policy.cloned().map(Arc::new)
-            && policy.files.values().map(|text| text.len()).sum::<usize>() >= MIN_EARLY_COMPILE_BYTES
-            && base_version.is_none_or(|version| version == intent.version)
-            && Arc::strong_count(&verdicts) == 2
-        {
-            let (controller, intent) = (self.clone(), intent.clone());
-            tasks.spawn(async move {
-                let plan = run_computation(move || Ok(intent.plan_job(policy, Task::Compile))).await?;
-                controller.run_slices(&Caller::default(), &plan).await
-            });
-        }
-        (verdicts, tasks)
     }
 
     pub(super) async fn run_job(&self, caller: &Caller, plan: JobPlan) -> ApiResult<JobReport> {

@@ -39,7 +39,6 @@ impl Controller {
         let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
         let (start, mut timings) = (Instant::now(), Timings::default());
         let (snapshot, author) = (self.fetch_snapshot().await?, caller.name.clone());
-        let _compile_job = self.start_compile_job(&snapshot.intent, policy.as_ref(), &base);
         let plan_dry_run = move || {
             let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
             let file_warnings = Vec::from_iter(network.iter().flat_map(|network| network.list_file_warnings()));

@@ -86,6 +86,9 @@ impl MergedEdit {
         let (mut records, mut source_hash) = (BTreeMap::new(), String::new());
         if verdict.state == VerdictState::Passed {
             source_hash = self.policy.load_value()?.compute_hash();
+            // The leader's thread plans the dry run, which needs both.
+            let deployed = history.state.get_active().and_then(|active| history.state.blobs.get(active.sources));
+            deployed.iter().chain([self.policy.load_blob()]).for_each(|policy| drop(policy.compile_policy()));
             let checked_out = [
                 self.record.policy.checkout.as_ref().and(self.edit.policy.as_ref()).map(Content::load_blob),
                 self.record.inventory.checkout.as_ref().and(self.edit.inventory.as_ref()).map(Content::load_blob),

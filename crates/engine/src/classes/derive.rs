@@ -42,7 +42,7 @@ impl Classes {
             let old_classes = destinations.iter().map(|&destination| find_old_class(destination)).collect_vec();
             let new_destinations =
                 old_classes.iter().positions(Option::is_none).map(|index| destinations[index]).collect_vec();
-            let new_signatures = find_signatures(model, &model.policy().program.prefix_lists, &new_destinations);
+            let new_signatures = find_signatures(model, model.compiled_policy().prefix_lists(), &new_destinations);
             let mut new_count = 0;
             let find_signature = |(index, old_class): (usize, Option<ClassId>)| match old_class {
                 Some(class) => map.update_signature(old.classes[class as usize].signature, map.added.ids[index]),
@@ -60,7 +60,7 @@ impl Classes {
 
 impl<'a> SignatureMap<'a> {
     fn new(model: &Model, destinations: &[DestinationId], old_model: &Model, old: &'a Classes) -> Self {
-        let [old_lists, lists] = [old_model, model].map(|model| &model.policy().program.prefix_lists);
+        let [old_lists, lists] = [old_model, model].map(|model| model.compiled_policy().prefix_lists());
         let [old_keys, keys] = [old_lists, lists].map(|lists| HashSet::from_iter(lists.iter().map(PrefixList::key)));
         Self {
             old,

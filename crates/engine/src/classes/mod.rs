@@ -55,7 +55,7 @@ impl Classes {
 
     /// Does not run the policy, which may therefore be a rejected one. The result does not support `get_class`.
     pub fn new_unordered(model: &Model, destinations: &[DestinationId]) -> Self {
-        let signatures = find_signatures(model, &model.policy().program.prefix_lists, destinations);
+        let signatures = find_signatures(model, model.compiled_policy().prefix_lists(), destinations);
         Self { signatures: signatures.distinct, ..Self::partition(model, destinations, &signatures.ids) }
     }
 
@@ -213,7 +213,7 @@ fn find_signatures<'a>(
 
 /// Returns an id for each origin profile, equal for profiles that differ only in attributes that the policy ignores.
 fn merge_profiles(model: &Model) -> Arc<[u32]> {
-    let attributes = model.policy().program.attributes.iter().positions(|attribute| attribute.scope == Scope::Origin);
+    let attributes = model.declarations().attributes.iter().positions(|attribute| attribute.scope == Scope::Origin);
     let (bindings, mut distinct_values) = (model.bindings(), TupleSet::default());
     let get_id =
         |profile| distinct_values.intern_tuple(attributes.clone().map(|id| bindings.get_origin_value(id, profile)));

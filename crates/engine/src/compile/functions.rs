@@ -34,7 +34,7 @@ impl Functions {
     /// `change` only saves time, and must have the guards of `ProgramDifference::from_rules`. An arc cannot keep a statement
     /// that is merely equivalent, because the layout depends on the members that the statements name.
     pub(crate) fn new(policy: &BoundPolicy, change: Option<&Change>) -> Self {
-        let register_count = policy.policy.program.components.len();
+        let register_count = policy.policy.declarations().components.len();
         let build_part = |index| {
             let part = if index < register_count { Part::Extend(index) } else { Part::Denials };
             PartTable::build(policy, Specializer::new(&policy.translator, part), change.map(|change| (change, index)))

@@ -10,8 +10,8 @@ use crate::{IndexSet, Model};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::{ArcId, RouterId};
+use metaroute_policy::PrefixList;
 use metaroute_policy::ir::{ConditionSpecializer, Predicate, PredicateId, ProgramDifference};
-use metaroute_policy::{Action, Component, ComponentKind, Operand, Operation, Preference, PrefixList};
 use smallvec::SmallVec;
 use std::sync::{Arc, Mutex};
 
@@ -61,7 +61,7 @@ impl ArcDifference {
         if let Some((_, difference)) = last.filter(|(identity, _)| Arc::ptr_eq(identity, old_identity)) {
             return budget.charge_nodes(difference.node_count).map(|()| difference);
         }
-        let programs = ProgramDifference::new(&old.policy().program, &old.bound.translator, &new.bound.translator)?;
+        let programs = ProgramDifference::new(&old.bound.translator, &new.bound.translator)?;
         let change = Change::new(old, &new.bound, translation, programs.into());
         let difference = Arc::new(compare_arcs(&change, new, budget)?);
         *lock_last() = Some((old_identity.clone(), difference.clone()));
@@ -72,7 +72,7 @@ impl ArcDifference {
 fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<ArcDifference> {
     let initial_budget = budget.0;
     let Change { old, translation, .. } = *change;
-    let components = old.policy().program.components.iter().zip(&new.policy().program.components);
+    let is_hop_count = |register| [old, new].iter().all(|model| model.bound.translator.is_hop_count(register));
     let mut builder = GuardBuilder {
         model: new,
         specializer: ConditionSpecializer::default(),
@@ -80,7 +80,7 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
         properties: Properties::default(),
         guards: IndexSet::from_iter([(Test::ALWAYS, Filter::ALWAYS, false)]),
         ids: HashMap::default(),
-        counts_hops: components.map(|(old, new)| is_hop_count(old) && is_hop_count(new)).collect(),
+        counts_hops: (0..new.layout.registers.len()).map(is_hop_count).collect(),
     };
     let parts = new.functions.list_changed_parts(&old.functions, translation);
     let is_usable =
@@ -158,12 +158,6 @@ impl GuardBuilder<'_> {
             self.guards.insert_full((test, filter, requires_zero_hops(&predicate, &self.counts_hops))).0 as GuardId;
         Some(*self.ids.entry(ids).or_insert(id))
     }
-}
-
-fn is_hop_count(component: &Component) -> bool {
-    matches!(component.kind, ComponentKind::Number { max: 1.., preference: Preference::Smaller })
-        && component.absent.is_none()
-        && matches!(component.extend, Action::Apply(Operation::Add { operand: Operand::Constant(1..), .. }, _))
 }
 
 fn requires_zero_hops(predicate: &Predicate, counts_hops: &[bool]) -> bool {

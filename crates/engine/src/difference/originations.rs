@@ -45,7 +45,7 @@ pub(super) fn compare_originations(
         return origins;
     }
     let prefixes = candidates.iter().map(|&(class, _)| new.network.get_prefix(destinations[class])).collect_vec();
-    let lists = [old, new].into_iter().flat_map(|policy| &policy.policy.program.prefix_lists);
+    let lists = [old, new].into_iter().flat_map(|policy| policy.policy.prefix_lists());
     let signatures = Signatures::new(crate::IndexSet::from_iter(lists), &prefixes);
     for (index, (class, sides)) in candidates.into_iter().enumerate() {
         poll_cancellation();

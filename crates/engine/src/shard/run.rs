@@ -17,7 +17,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 /// The memory for the weights and sets of one open group, on the shard that has the most nodes. It grows with the number of
 /// shards, because each turn costs a message for each peer.
@@ -247,7 +247,7 @@ impl ShardRun {
             .filter(|old| old.setup.has_border(model.network(), &border.owners, border.local));
         let count_changes = |(index, closed): (usize, &&ClosedBlock)| {
             let continues_from = |old: &Checkpoint| {
-                Arc::ptr_eq(old.setup.model.policy(), model.policy())
+                old.setup.model.compiled_policy() == model.compiled_policy()
                     && self.plan.bases[index].as_ref().is_some_and(|base| base.checkpoint_id == old.id)
             };
             let protocol_counts =

@@ -60,7 +60,7 @@ impl<'a> Transition<'a> {
         if !Arc::ptr_eq(old, model) {
             let representatives = context.setup.classes.iter().map(|destinations| destinations[0]).collect_vec();
             let is_repairable = |difference: &Difference| {
-                Arc::ptr_eq(old.policy(), model.policy())
+                old.compiled_policy() == model.compiled_policy()
                     || is_narrow(difference, representatives.len(), network.arc_count())
             };
             let translation = Translation::new(old.network(), network);

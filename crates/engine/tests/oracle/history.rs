@@ -38,10 +38,10 @@ fn each_version_of_a_random_chain_equals_a_fresh_run() {
         for _ in 0..20 {
             chain.apply_random_change();
             let VersionChain { policy, network, rng, .. } = &mut chain;
-            assert!(policy.matches_sources(), "the program differs");
             let expected = converge_simulation(policy, network);
             assert_affected_destinations(&simulation, &expected);
             simulation = apply_model(&simulation, derive_model(&simulation, policy, network));
+            assert!(simulation.model().compiled_policy().recompile().is_some(), "the program differs");
             assert_stable_state(&simulation);
             let get_state = |simulation: &Simulation| Totals { route_change_count: 0, ..simulation.totals().clone() };
             assert_eq!(get_state(&simulation), get_state(&expected));

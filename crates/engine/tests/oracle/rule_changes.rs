@@ -44,7 +44,7 @@ fn assert_rule_changes(policies: [&Policy; 2], network: &Network) -> Option<usiz
     let models = policies.map(|policy| Model::new(policy.clone().into(), network.clone()).ok());
     let [old, new] = [models[0].as_ref()?, models[1].as_ref()?];
     let translators = [old, new].map(|model| Translator::new(&model.policy().program, model.bindings().symbols()));
-    let difference = ProgramDifference::from_rules(&old.policy().program, &translators[0], &translators[1])?;
+    let difference = ProgramDifference::from_rules(&translators[0], &translators[1])?;
     let parts = (0..difference.parts.len() - 1).map(Part::Extend).chain([Part::Denials]);
     let count_selected = |(part, guard): (_, &metaroute_policy::ir::Guard)| {
         let mut selected = (0..network.arc_count() as u32).collect_vec();

@@ -5,7 +5,7 @@ use metaroute_csv::normalize_unicode;
 
 use super::trace::Event;
 use super::{Checker, ValueType};
-use crate::ir::compute_symbol_key;
+use crate::ir::compute_fingerprint;
 use crate::{AttributeId, Diagnostic, Program, Span, Value};
 
 const NO_ATTRIBUTE: u32 = u32::MAX;
@@ -13,15 +13,15 @@ const NO_ATTRIBUTE: u32 = u32::MAX;
 /// Each compilation fills it again, so its entries are small and a lookup compares no text.
 #[derive(Default)]
 pub(super) struct SymbolTable {
-    /// For the key of each symbol: its id, and the first attribute that has it in [`crate::Attribute::quoted_symbols`].
-    entries: HashMap<Value, (u32, u32)>,
+    /// For the hash of each symbol: its id, and the first attribute that has it in [`crate::Attribute::quoted_symbols`].
+    entries: HashMap<u64, (u32, u32)>,
     /// The other attributes that have a symbol there.
     further_uses: HashSet<(AttributeId, Value)>,
 }
 
 impl Checker<'_> {
     fn load_entry(&mut self, text: &str) -> &mut (u32, u32) {
-        self.symbol_table.entries.entry(compute_symbol_key(text)).or_insert_with(|| {
+        self.symbol_table.entries.entry(compute_fingerprint(&text) as u64).or_insert_with(|| {
             self.program.symbols.push(text.to_owned());
             (self.program.symbols.len() as u32 - 1, NO_ATTRIBUTE)
         })
@@ -52,7 +52,7 @@ impl Checker<'_> {
     }
 
     pub(super) fn find_enum_value(&self, name: &str, value_type: &ValueType) -> Option<Value> {
-        let &(id, _) = self.symbol_table.entries.get(&compute_symbol_key(name))?;
+        let &(id, _) = self.symbol_table.entries.get(&(compute_fingerprint(&name) as u64))?;
         value_type.enum_values.get(&id.into()).copied()
     }
 

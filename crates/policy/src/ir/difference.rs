@@ -16,7 +16,6 @@ use super::term::{
     UNKNOWN_INPUT, conjoin, create_constant, create_differs, create_keep, disjoin, get_input_bit, join_operands,
     list_prefix_lists, negate,
 };
-use super::term_builder::Terms;
 use super::{Shared, Translator};
 use crate::{Fact, Operand, PrefixList, Value, poll_cancellation};
 
@@ -38,20 +37,19 @@ pub struct Guard {
 }
 
 impl ProgramDifference {
-    /// Returns `None` if the registers differ. `old_program` is that of `old`.
-    pub fn new(old_program: &crate::Program, old: &Translator, new: &Translator) -> Option<Self> {
+    /// Returns `None` if the registers differ.
+    pub fn new(old: &Translator, new: &Translator) -> Option<Self> {
         let mut differ = Differ::default();
-        Self::compare_programs(old_program, old, new, |old, new| differ.compare_actions(old, new))
+        Self::compare_programs(old, new, |old, new| differ.compare_actions(old, new))
     }
 
     /// As [`Self::new`], but a guard is false only for a link that has the same rules in both versions, and not just equivalent
     /// ones. Only [`Guard::retain_sites`] may evaluate these guards.
-    pub fn from_rules(old_program: &crate::Program, old: &Translator, new: &Translator) -> Option<Self> {
-        Self::compare_programs(old_program, old, new, find_rule_changes)
+    pub fn from_rules(old: &Translator, new: &Translator) -> Option<Self> {
+        Self::compare_programs(old, new, find_rule_changes)
     }
 
     fn compare_programs(
-        old_program: &crate::Program,
         old: &Translator,
         new: &Translator,
         mut compare_actions: impl FnMut(&ActionTerm, &ActionTerm) -> ConditionTerm,
@@ -62,9 +60,8 @@ impl ProgramDifference {
         let find_id =
             |attribute| new.attributes.iter().position(|other| other == attribute).unwrap_or(UNKNOWN_ATTRIBUTE);
         let ids = old.attributes.iter().map(find_id).collect_vec();
-        let renumbered =
-            (!new.attributes.starts_with(&old.attributes)).then(|| Terms::new(old_program, &old.symbol_keys, &ids));
-        let old_terms = renumbered.as_ref().unwrap_or(&old.terms);
+        let renumbered = (!new.attributes.starts_with(&old.attributes)).then(|| old.rules.terms.map_attributes(&ids));
+        let old_terms = renumbered.as_ref().unwrap_or(&old.rules.terms);
         let has_same_kind = |id: usize| old.components.get(id).is_none_or(|old| old.kind == new.components[id].kind);
         let has_same_order = old.has_same_order(new);
         let create_guard = |condition: Option<ConditionTerm>, operands: &[Operand], inputs: InputMask| {
@@ -79,18 +76,19 @@ impl ProgramDifference {
         };
         let compare_part = |part: usize| {
             let is_comparable = has_same_kind(part)
-                && old.known_members[part].map(|operand| operand.map_attribute(|id| ids[id]))
-                    == new.known_members[part];
-            let condition = is_comparable.then(|| compare_actions(&old_terms.parts[part], &new.terms.parts[part]));
-            let inputs = old.terms.parts[part].inputs | old.known_members[part].map_or(0, get_input_bit);
+                && old.rules.known_members[part].map(|operand| operand.map_attribute(|id| ids[id]))
+                    == new.rules.known_members[part];
+            let condition =
+                is_comparable.then(|| compare_actions(&old_terms.parts[part], &new.rules.terms.parts[part]));
+            let inputs = old.rules.terms.parts[part].inputs | old.rules.known_members[part].map_or(0, get_input_bit);
             create_guard(condition, &old.link_operands, inputs)
         };
-        let parts = (0..new.terms.parts.len()).map(compare_part).collect_vec();
-        let pairs = old_terms.originations.iter().zip(&new.terms.originations);
+        let parts = (0..new.rules.terms.parts.len()).map(compare_part).collect_vec();
+        let pairs = old_terms.originations.iter().zip(&new.rules.terms.originations);
         let condition = (0..new.components.len())
             .all(has_same_kind)
             .then(|| disjoin(pairs.map(|(old, new)| compare_actions(old, new))));
-        let inputs = old.terms.originations.iter().fold(0, |inputs, action| inputs | action.inputs);
+        let inputs = old.rules.terms.originations.iter().fold(0, |inputs, action| inputs | action.inputs);
         Some(Self { parts, originations: create_guard(condition, &old.origin_operands, inputs) })
     }
 }

@@ -38,7 +38,7 @@ pub(super) struct Chunk<T> {
     sections: OnceLock<Vec<u64>>,
     groups: OnceLock<HashMap<BucketId, Vec<Group>>>,
     /// The parts of `items`, from which an edited chunk is built.
-    _runs: Vec<Arc<Vec<T>>>,
+    runs: Vec<Arc<Vec<T>>>,
 }
 
 /// The items of one bucket and section that read the same attributes.
@@ -51,6 +51,8 @@ pub(super) struct Group {
 }
 
 pub(super) trait Item: Clone + Hash + PartialEq + Send + Sync + 'static {
+    /// Fails unless `action` is present exactly if this type has one.
+    fn from_terms(condition: ConditionTerm, action: Option<ActionTerm>) -> Option<Self>;
     fn condition(&self) -> &ConditionTerm;
     fn action(&self) -> Option<&ActionTerm>;
 
@@ -60,6 +62,10 @@ pub(super) trait Item: Clone + Hash + PartialEq + Send + Sync + 'static {
 }
 
 impl Item for ConditionTerm {
+    fn from_terms(condition: ConditionTerm, action: Option<ActionTerm>) -> Option<Self> {
+        action.is_none().then_some(condition)
+    }
+
     fn condition(&self) -> &ConditionTerm {
         self
     }
@@ -70,6 +76,10 @@ impl Item for ConditionTerm {
 }
 
 impl Item for (ConditionTerm, ActionTerm) {
+    fn from_terms(condition: ConditionTerm, action: Option<ActionTerm>) -> Option<Self> {
+        Some((condition, action?))
+    }
+
     fn condition(&self) -> &ConditionTerm {
         &self.0
     }
@@ -104,7 +114,7 @@ impl<T: Item> List<T> {
         if items.len() < MIN_INDEXED_COUNT {
             Self::Short(items)
         } else {
-            Self::Long(vec![Chunk::new(items, Vec::new()).into()])
+            Self::Long(vec![Chunk::from_runs(vec![items.into()]).into()])
         }
     }
 
@@ -158,10 +168,15 @@ pub(super) fn list_middle_items<T: Item>(old: &[Piece<T>], new: &[Piece<T>]) -> 
 }
 
 impl<T: Item> Chunk<T> {
-    pub(super) fn new(items: Vec<T>, runs: Vec<Arc<Vec<T>>>) -> Self {
+    pub(super) fn from_runs(runs: Vec<Arc<Vec<T>>>) -> Self {
+        let items = runs.iter().map(|run| run.as_slice()).collect_vec().concat();
         let (fingerprint, summary, (indexes, sections, groups)) =
             (compute_fingerprint(&items), summarize_items(&items), Default::default());
-        Self { items, fingerprint, summary, indexes, sections, groups, _runs: runs }
+        Self { items, fingerprint, summary, indexes, sections, groups, runs }
+    }
+
+    pub(super) fn list_runs(&self) -> impl Iterator<Item = &[T]> {
+        self.runs.iter().map(|run| run.as_slice())
     }
 
     /// Returns the index of the conditions that can evaluate to `result`, which must be the same in each call.

@@ -4,7 +4,10 @@
 //! executes or exports it knows none of those, and statements of two programs can be compared in constant time.
 
 mod alignment;
+mod attribute_map;
+mod compiled;
 mod difference;
+mod encoding;
 mod invariant;
 mod list;
 mod origination;
@@ -25,14 +28,15 @@ use std::sync::Arc;
 
 use crate::{AbsentRank, MemberPattern};
 
+pub use compiled::CompiledPolicy;
 pub use difference::{Guard, ProgramDifference};
+pub use encoding::{Encoded, EncodedNode};
 pub use origination::OriginRange;
 pub use predicate::{OriginAs, Predicate};
 pub(crate) use shared::Fingerprinter;
 pub use shared::{Fingerprint, Shared, compute_fingerprint};
 pub use specialize::{ConditionSpecializer, Part, PredicateId, Specializer, StatementId};
 pub use translate::Translator;
-pub(crate) use translate::compute_symbol_key;
 pub use tuple_set::TupleSet;
 
 /// The index of a weight in the order of its component. The best weight has rank 0.

@@ -44,7 +44,7 @@ impl Translator {
         members: &mut Vec<Member>,
     ) -> Option<Option<Rank>> {
         let site = Site::new(self, read, Some(facts));
-        let operation = site.select_operation(&self.terms.originations[register]);
+        let operation = site.select_operation(&self.rules.terms.originations[register]);
         members.clear();
         self.translate_assignment(&self.components[register], operation, &|operand| site.read_value(operand), members)
     }
@@ -52,7 +52,7 @@ impl Translator {
     /// Returns the prefix lists that the signature given to [`Self::originate`] must cover.
     pub fn list_origination_lists(&self) -> Vec<&PrefixList> {
         let mut conditions = Vec::new();
-        for action in self.terms.originations.iter().flat_map(list_actions) {
+        for action in self.rules.terms.originations.iter().flat_map(list_actions) {
             if let ActionKind::Rules { rules, .. } = &action.kind {
                 conditions.extend(rules.iter().map(|rule| &rule.0));
             }
@@ -62,7 +62,7 @@ impl Translator {
 
     /// Returns the distinct operations of the `originate` action of `register`.
     fn list_assignments(&self, register: ComponentId) -> HashSet<&Operation> {
-        let actions = list_actions(&self.terms.originations[register]).into_iter();
+        let actions = list_actions(&self.rules.terms.originations[register]).into_iter();
         actions
             .filter_map(|action| if let ActionKind::Apply(operation) = &action.kind { Some(operation) } else { None })
             .collect()

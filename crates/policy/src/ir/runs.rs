@@ -13,7 +13,7 @@ use super::source_rules::{SourceProgram, SourceRule, SourceStep, list_branch_rul
 use super::term::RuleOrder;
 use crate::renumbering::Renumbering;
 use crate::rule_index::MIN_INDEXED_COUNT;
-use crate::{ABSENT, Action, ComponentKind, Condition, Operand, Operation, Source, Value, poll_cancellation};
+use crate::{ABSENT, Action, ComponentKind, Condition, Operand, Operation, Value, poll_cancellation};
 
 /// The number of nodes in a run, on average.
 const RUN_NODE_COUNT: usize = 128;
@@ -206,17 +206,12 @@ impl<'a> RunFinder<'a> {
                 let mut values: smallvec::SmallVec<[_; 8]> =
                     values.iter().map(|&value| self.convert_value(value, is_symbol, state)).collect();
                 values.sort_unstable();
-                (source.map_operand(operand, false), values).hash(&mut state.content);
+                (operand, values).hash(&mut state.content);
             }
             Condition::PrefixIn(id) => hash_list_key(id, state),
             Condition::Authorizes(id, origin) => {
                 hash_list_key(id, state);
-                match origin {
-                    Source::Operand(operand) => {
-                        Source::Operand(source.map_operand(operand, false)).hash(&mut state.content)
-                    }
-                    Source::Route(_) => origin.hash(&mut state.content),
-                }
+                origin.hash(&mut state.content);
             }
             Condition::RouteCompare(id, comparison, operand) => {
                 let is_symbol = matches!(source.get_kind(id), ComponentKind::Ranked(_));
@@ -244,7 +239,7 @@ impl<'a> RunFinder<'a> {
     fn convert_operand(&self, operand: Operand, is_symbol: bool, state: &mut ItemState) -> Operand {
         match operand {
             Operand::Constant(value) => Operand::Constant(self.convert_value(value, is_symbol, state)),
-            _ => self.source.map_operand(operand, false),
+            _ => operand,
         }
     }
 }

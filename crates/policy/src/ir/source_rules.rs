@@ -8,11 +8,10 @@ use crate::{
     Value,
 };
 
-/// Replaces each symbol and attribute by its entry in `symbol_keys` or `attribute_ids`.
+/// Replaces each symbol by its entry in `symbol_keys`.
 pub(super) struct SourceProgram<'a> {
     pub(super) program: &'a Program,
     pub(super) symbol_keys: &'a [Value],
-    pub(super) attribute_ids: &'a [AttributeId],
 }
 
 impl Renumbering for SourceProgram<'_> {
@@ -34,10 +33,6 @@ impl Renumbering for SourceProgram<'_> {
 
     fn map_span(&self, span: Span) -> Span {
         span
-    }
-
-    fn map_attribute_id(&self, id: AttributeId) -> AttributeId {
-        self.attribute_ids[id]
     }
 }
 

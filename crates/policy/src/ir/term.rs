@@ -6,6 +6,7 @@
 use std::hash::{Hash, Hasher};
 
 use foldhash::HashSet;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::list::{List, Piece};
@@ -72,7 +73,7 @@ pub(super) enum ActionKind {
 }
 
 /// Which of the matching rules run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum RuleOrder {
     First,
     /// `otherwise` is `keep`.

@@ -16,12 +16,10 @@ use super::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm, RuleOrde
 use crate::renumbering::Renumbering;
 use crate::rule_index::MIN_INDEXED_COUNT;
 use crate::weak_cache::get_or_build;
-use crate::{
-    Action, AttributeId, Comparison, ComponentKind, Condition, Operand, Operation, Program, Source, Value,
-    poll_cancellation,
-};
+use crate::{Action, Comparison, ComponentKind, Condition, Operand, Operation, Program, Value, poll_cancellation};
 
 /// The terms of one program.
+#[derive(Hash)]
 pub(super) struct Terms {
     /// The `extend` action of each component, then the `deny` rules.
     pub(super) parts: Vec<ActionTerm>,
@@ -37,9 +35,9 @@ struct TermBuilder<'a> {
 }
 
 impl Terms {
-    /// Replaces each symbol and attribute by its entry in `symbol_keys` or `attribute_ids`.
-    pub(super) fn new(program: &Program, symbol_keys: &[Value], attribute_ids: &[AttributeId]) -> Self {
-        let source = &SourceProgram { program, symbol_keys, attribute_ids };
+    /// Replaces each symbol by its entry in `symbol_keys`.
+    pub(super) fn new(program: &Program, symbol_keys: &[Value]) -> Self {
+        let source = &SourceProgram { program, symbol_keys };
         let mut builder = TermBuilder {
             source,
             finder: RunFinder::new(source),
@@ -61,7 +59,7 @@ impl Terms {
     }
 }
 
-fn intern_term<K: Hash + Into<Term<K>>>(kind: K, terms: &mut HashSet<Shared<Term<K>>>) -> Shared<Term<K>> {
+pub(super) fn intern_term<K: Hash + Into<Term<K>>>(kind: K, terms: &mut HashSet<Shared<Term<K>>>) -> Shared<Term<K>> {
     let fingerprint = compute_fingerprint(&kind);
     terms.get(&fingerprint).cloned().unwrap_or_else(|| {
         let term = Shared::with_fingerprint(fingerprint, kind.into());
@@ -91,8 +89,7 @@ impl TermBuilder<'_> {
             get_or_build(&(id.0, runs.iter().map(|run| run.fingerprint).collect_vec()), || {
                 let load_run =
                     |run: &Run| get_or_build(&(id.0, run.fingerprint), || build_items(self, &items[run.items.clone()]));
-                let runs = runs.iter().map(load_run).collect_vec();
-                Chunk::new(runs.iter().map(|run| run.as_slice()).collect_vec().concat(), runs)
+                Chunk::from_runs(runs.iter().map(load_run).collect())
             })
         };
         List::Long(runs.split_inclusive(|run| run.ends_chunk).map(load_chunk).collect())
@@ -143,10 +140,6 @@ impl TermBuilder<'_> {
             Condition::In(operand, ref values) => self.build_membership(operand, values),
             Condition::PrefixIn(list) => ConditionKind::PrefixIn(program.prefix_lists[list].clone()),
             Condition::Authorizes(list, origin) => {
-                let origin = match origin {
-                    Source::Operand(operand) => Source::Operand(source.map_operand(operand, false)),
-                    Source::Route(_) => origin,
-                };
                 ConditionKind::Authorizes(program.prefix_lists[list].clone(), origin)
             }
             Condition::RouteCompare(id, comparison, operand) => {
@@ -165,7 +158,7 @@ impl TermBuilder<'_> {
         let (source, is_symbol) = (self.source, self.source.has_symbols(operand));
         let mut values: SmallVec<_> = values.iter().map(|&value| source.map_value(value, is_symbol)).collect();
         values.sort_unstable();
-        ConditionKind::In(source.map_operand(operand, false), values)
+        ConditionKind::In(operand, values)
     }
 
     fn build_action(&mut self, action: &Action) -> ActionTerm {

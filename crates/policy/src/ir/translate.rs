@@ -6,27 +6,24 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use super::invariant::find_invariant_member;
-use super::shared::compute_fingerprint;
-use super::term::{ConditionKind, InputMask, get_input_bit};
-use super::term_builder::Terms;
+use super::compiled::{CompiledPolicy, Rules};
+use super::term::{ActionKind, ConditionKind, InputMask, get_input_bit};
 use super::{Member, OriginAs, Predicate, Rank, Register, Statement, Update};
 use crate::{
     ABSENT, Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Domain, MemberDomain, Operand,
-    Operation, Preference, Program, Scope, Source, Value,
+    Operation, Preference, Program, Scope, Source, Value, hash_content,
 };
 
 /// One program as terms, and what translating them needs. In both, a symbol is its *key*: a hash of its text.
+#[derive(Clone)]
 pub struct Translator {
-    pub(super) terms: Terms,
+    pub(super) rules: Arc<Rules>,
     pub(super) attributes: Vec<Declaration>,
     /// Without their actions and the domains of their members.
     pub(super) components: Vec<Component>,
-    /// For each part of `terms`, an attribute whose value is in the neighbor's set.
-    pub(super) known_members: Vec<Option<Operand>>,
-    pub(super) symbol_keys: Vec<Value>,
+    pub(super) symbol_keys: Arc<[Value]>,
     /// By key. It is empty unless some set holds symbols.
-    symbols: HashMap<Value, Arc<str>>,
+    symbols: Arc<HashMap<Value, Arc<str>>>,
     /// What an extension can read, and what an origination can.
     pub(super) link_operands: Vec<Operand>,
     pub(super) origin_operands: Vec<Operand>,
@@ -34,7 +31,7 @@ pub struct Translator {
     pub(super) link_inputs: Vec<SmallVec<[Operand; 1]>>,
 }
 
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct Declaration {
     scope: Scope,
     name: String,
@@ -43,10 +40,9 @@ pub(super) struct Declaration {
     pub(super) is_symbol: bool,
 }
 
-/// Identifies a symbol within this process. It is never [`ABSENT`].
-#[inline]
-pub(crate) fn compute_symbol_key(text: &str) -> Value {
-    compute_fingerprint(&text) as Value >> 1
+/// Identifies a symbol in every process. It is never [`ABSENT`].
+pub(super) fn compute_symbol_key(text: &str) -> Value {
+    hash_content(text.as_bytes()) as Value >> 1
 }
 
 pub(super) fn get_rank(component: &Component, value: Value) -> Rank {
@@ -75,7 +71,21 @@ fn convert_component(component: &Component, symbol_keys: &[Value]) -> Component 
 impl Translator {
     /// `symbols` extends [`Program::symbols`] with those of the network.
     pub fn new(program: &Program, symbols: &[String]) -> Self {
-        let symbol_keys = symbols.iter().map(|symbol| compute_symbol_key(symbol)).collect_vec();
+        Self::build(program, symbols, |symbol_keys| Rules::new(program, symbol_keys).into())
+    }
+
+    /// As [`Self::new`], for the program of `policy`.
+    pub fn from_compiled(policy: &CompiledPolicy, symbols: &[String]) -> Self {
+        Self::build(policy.declarations(), symbols, |_| policy.rules.clone())
+    }
+
+    /// Returns the translator of `policy`, which has the same declarations and symbols as this one.
+    pub fn replace_rules(&self, policy: &CompiledPolicy) -> Self {
+        Self { rules: policy.rules.clone(), ..self.clone() }
+    }
+
+    fn build(program: &Program, symbols: &[String], build_rules: impl FnOnce(&[Value]) -> Arc<Rules>) -> Self {
+        let symbol_keys: Arc<[_]> = symbols.iter().map(|symbol| compute_symbol_key(symbol)).collect();
         let has_symbol_set =
             |component: &Component| component.kind.has_symbols() && !matches!(component.kind, ComponentKind::Ranked(_));
         let members = if program.components.iter().any(has_symbol_set) { symbols } else { &[] };
@@ -99,14 +109,12 @@ impl Translator {
         }
         let list_inputs =
             |bit: u32| link_operands.iter().copied().filter(|&operand| get_input_bit(operand) == 1 << bit).collect();
-        let known_members =
-            program.components.iter().map(|component| find_invariant_member(component).map(Operand::Neighbor));
-
         Self {
-            terms: Terms::new(program, &symbol_keys, &(0..attributes.len()).collect_vec()),
+            rules: build_rules(&symbol_keys),
             components: program.components.iter().map(|component| convert_component(component, &symbol_keys)).collect(),
-            known_members: known_members.chain([None]).collect(),
-            symbols: symbol_keys.iter().zip(members).map(|(&key, symbol)| (key, symbol.as_str().into())).collect(),
+            symbols: Arc::new(
+                symbol_keys.iter().zip(members).map(|(&key, symbol)| (key, symbol.as_str().into())).collect(),
+            ),
             link_inputs: (0..InputMask::BITS).map(list_inputs).collect(),
             attributes,
             symbol_keys,
@@ -117,7 +125,15 @@ impl Translator {
 
     /// The number of rules in the program.
     pub fn rule_count(&self) -> usize {
-        self.terms.rule_count
+        self.rules.terms.rule_count
+    }
+
+    /// Whether `register` is positive in every route that has crossed a link, and 0 only as the best rank.
+    pub fn is_hop_count(&self, register: ComponentId) -> bool {
+        let (component, extension) = (&self.components[register], &self.rules.terms.parts[register].kind);
+        matches!(component.kind, ComponentKind::Number { max: 1.., preference: Preference::Smaller })
+            && component.absent.is_none()
+            && matches!(extension, ActionKind::Apply(Operation::Add { operand: Operand::Constant(1..), .. }))
     }
 
     /// Whether both programs declare the same attributes in the same order, whatever their bounds.

@@ -1,6 +1,7 @@
 //! A rule that is taken from an earlier version reads and changes what checking it would.
 
 use itertools::Itertools;
+use metaroute_policy::ir::CompiledPolicy;
 use metaroute_policy::{Sources, analyze, compile};
 
 #[test]
@@ -27,7 +28,10 @@ fn reused_rule_has_all_its_effects() {
         let (actual, expected) = (compile(&edited).unwrap(), analyze(&edited).policy.unwrap());
         // Rules in a branch that narrows another attribute mean something else.
         assert!(actual.checked_step_count < expected.checked_step_count / 3 || outer_condition.contains("absent"));
-        assert!(actual.program == expected.program && actual.matches_sources(), "{rule}");
+        assert!(
+            actual.program == expected.program && CompiledPolicy::new(actual.clone().into()).recompile().is_some(),
+            "{rule}"
+        );
         assert_eq!(actual.warnings, expected.warnings);
     }
 }

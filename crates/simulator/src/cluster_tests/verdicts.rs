@@ -195,8 +195,9 @@ fn a_rollout_is_refused_if_its_last_acknowledgment_is_the_first_input_after_its_
     let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 1);
     cluster.run_seconds(20);
     cluster.start_rollout(&load_policy("delay-first"), None, 20.0);
+    // No message arrives within one step.
     while cluster.get_status(1).prepared.as_ref().is_none_or(|table| table.convergence.is_none()) {
-        cluster.run_for(Duration::from_micros(10));
+        cluster.run_for(Duration::from_micros(1));
     }
     // As if another controller had reported a greater age.
     cluster.leader.submission_times.values_mut().for_each(|time| *time = Duration::ZERO);

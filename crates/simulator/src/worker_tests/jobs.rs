@@ -12,9 +12,10 @@ fn submit_job(cluster: &mut Cluster, id: JobId, priority: JobPriority, destinati
     let intent = cluster.leader.get_intent();
     let query =
         ExplainQuery { router: intent.network.get_router_name(0).to_owned(), destination: destination.to_owned() };
+    let policy = Arc::new(intent.policy.sources.clone());
     let job = EncodedJob::new(
-        &mut Job { policy: Arc::new(intent.policy.sources.clone()), task: Task::Explain(query) },
-        None,
+        &mut Job { policy: policy.clone(), task: Task::Explain(query) },
+        Some(&(cluster.leader.get_active().sources, policy)),
         &mut Default::default(),
     );
     let network = cluster.leader.get_active().network.clone();

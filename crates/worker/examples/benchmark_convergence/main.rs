@@ -16,7 +16,7 @@ use metaroute_engine::Model;
 use metaroute_network::{Event, NetworkFiles};
 use metaroute_policy::{Sources, compile};
 use metaroute_protocol::*;
-use metaroute_worker::{PeerState, Routing, RoutingInput, TableSet};
+use metaroute_worker::{Caches, PeerState, Routing, RoutingInput, TableSet};
 
 use machine::{Machine, NetworkCosts};
 
@@ -47,7 +47,7 @@ struct VirtualCluster {
     options: Options,
     machines: BTreeMap<WorkerId, Machine>,
     tables: TableSet,
-    networks: Arc<NetworkCache>,
+    caches: Arc<Caches>,
     boot_count: u64,
 }
 
@@ -55,7 +55,7 @@ impl VirtualCluster {
     fn start_worker(&mut self, id: WorkerId) {
         self.boot_count += 1;
         let Options { scale, speed_ratio, costs, .. } = self.options;
-        let mut routing = Routing::new(id, self.boot_count, self.networks.clone());
+        let mut routing = Routing::new(id, self.boot_count, self.caches.clone());
         routing.set_sample_scale(scale as usize);
         routing.handle_input(RoutingInput::Configure(self.tables.clone().into()));
         // The first step compiles the policy, and is not measured.
@@ -155,7 +155,7 @@ impl VirtualCluster {
             _ => bail!("unknown step `{step}`"),
         }
         // A worker with no peers compiles the model for the others.
-        let mut compiler = Routing::new(1, 0, self.networks.clone());
+        let mut compiler = Routing::new(1, 0, self.caches.clone());
         compiler.handle_input(RoutingInput::Configure(self.tables.clone().into()));
         compiler.run_step(Duration::ZERO);
         self.broadcast_input(|tables| RoutingInput::Configure(tables.clone().into()));
@@ -184,7 +184,7 @@ fn main() -> anyhow::Result<()> {
     });
     let steps = options.steps.clone();
     let mut cluster =
-        VirtualCluster { options, machines: BTreeMap::new(), tables, networks: Arc::default(), boot_count: 0 };
+        VirtualCluster { options, machines: BTreeMap::new(), tables, caches: Arc::default(), boot_count: 0 };
     addresses.into_keys().for_each(|id| cluster.start_worker(id));
     cluster.measure_step("empty tables")?;
     for step in steps {

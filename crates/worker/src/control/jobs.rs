@@ -6,7 +6,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::{Pool, WorkerTask};
-use metaroute_protocol::{BlobId, BlobStore, ControllerId, JobId, JobPriority, JobRequest, PatchReference, TimeSlicer};
+use metaroute_protocol::{
+    BlobId, BlobStore, CompiledReference, ControllerId, JobId, JobPriority, JobRequest, PatchReference,
+    RETAINED_VERSION_COUNT, TimeSlicer,
+};
 
 /// The most jobs of one priority that are queued or running. A burst of sweeps cannot displace a verdict.
 const MAX_JOB_COUNT: usize = 64;
@@ -46,6 +49,8 @@ pub(super) struct JobQueue {
     jobs: Vec<QueuedJob>,
     /// The blobs of the last job of each priority, which its next slice, its retry or a prepare needs.
     recent_blobs: BTreeMap<JobPriority, Vec<BlobId>>,
+    /// Those of the last jobs, the newest last. One of them may be deployed, and is then the base of all patches.
+    pub(super) compiled_policies: Vec<CompiledReference>,
     slicers: BTreeMap<Pool, TimeSlicer>,
 }
 
@@ -54,6 +59,9 @@ impl JobQueue {
     pub(super) fn push_job(&mut self, controller: ControllerId, request: JobRequest) -> bool {
         let patched = request.job.patches.iter().map(|patch| patch.old);
         self.recent_blobs.insert(request.priority, request.list_blobs().chain(patched).collect());
+        self.compiled_policies.retain(|reference| !request.job.compiled.contains(reference));
+        self.compiled_policies.extend(&request.job.compiled);
+        self.compiled_policies.drain(..self.compiled_policies.len().saturating_sub(RETAINED_VERSION_COUNT));
         let job = QueuedJob { controller, request, state: JobState::Queued, start_time: Duration::ZERO };
         if self.jobs.iter().any(|other| other.get_task_id() == job.get_task_id()) {
             return true;
@@ -91,7 +99,8 @@ impl JobQueue {
     }
 
     pub(super) fn list_recent_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.recent_blobs.values().flatten().copied()
+        let compiled = self.compiled_policies.iter().map(|reference| reference.compiled);
+        self.recent_blobs.values().flatten().copied().chain(compiled)
     }
 
     /// Returns true if a job has become long.

@@ -339,8 +339,11 @@ impl Worker {
         let must_rebuild = self.applied_rebuild_id != self.requested_rebuild_id;
         self.applied_rebuild_id = self.requested_rebuild_id;
         if must_rebuild || (active, prepared) != (self.tables.active.as_ref(), self.tables.prepared.as_ref()) {
-            let blobs = self.replica.blobs.select_blobs(self.replica.stored.list_blobs());
-            self.tables = TableSet { active: active.cloned(), prepared: prepared.cloned(), blobs };
+            let mut compiled = if must_rebuild { Vec::new() } else { self.jobs.compiled_policies.clone() };
+            compiled.retain(|reference| active.iter().chain(&prepared).any(|table| table.sources == reference.sources));
+            let blobs = self.replica.stored.list_blobs().chain(compiled.iter().map(|reference| reference.compiled));
+            let blobs = self.replica.blobs.select_blobs(blobs);
+            self.tables = TableSet { active: active.cloned(), prepared: prepared.cloned(), compiled, blobs };
             self.configure_count += 1;
             let create_input = if must_rebuild { RoutingInput::Rebuild } else { RoutingInput::Configure };
             self.outputs.push_back(Output::Routing(create_input(Box::new(self.tables.clone()))));

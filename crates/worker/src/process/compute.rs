@@ -6,14 +6,14 @@ use std::time::{Duration, Instant};
 
 use metaroute_engine::Progress;
 use metaroute_policy::{Cancellation, set_panic_caught};
-use metaroute_protocol::{JobError, JobPriority, NetworkCache};
+use metaroute_protocol::{JobError, JobPriority};
 use metaroute_transport::{ClusterConfig, Role};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::mpsc;
 
 use super::metrics::METRICS;
 use super::pacing::MessagePacer;
-use crate::{Input, Pool, Routing, RoutingInput, RoutingOutput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
+use crate::{Caches, Input, Pool, Routing, RoutingInput, RoutingOutput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
 
 /// Workers on one machine together get this many threads for each core in a pool, because their loads are uneven.
 const THREADS_PER_CORE: usize = 2;
@@ -50,12 +50,12 @@ impl Compute {
     pub(super) fn start(
         config: &ClusterConfig,
         options: &WorkerOptions,
-        networks: Arc<NetworkCache>,
+        caches: Arc<Caches>,
         inputs: mpsc::Sender<Input>,
     ) -> anyhow::Result<Self> {
         let thread_share = compute_thread_share(config)?;
         let thread_count = config.settings.thread_count.map_or(thread_share, usize::from);
-        let routing = Routing::new(options.id, options.boot_id, networks.clone());
+        let routing = Routing::new(options.id, options.boot_id, caches.clone());
         // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (mpsc::unbounded_channel(), inputs.clone());
         // rayon aborts the process if a panic leaves `run_routing`, so a worker never sends heartbeats without routing.
@@ -68,7 +68,7 @@ impl Compute {
             thread_count,
             max_thread_count: config.settings.thread_count.unwrap_or(std::thread::available_parallelism()?).get(),
             idle_threads: BTreeMap::new(),
-            runner: Arc::new(TaskRunner::new(networks)),
+            runner: Arc::new(TaskRunner::new(caches)),
             running_tasks: BTreeMap::new(),
             newest_verdict: None,
             inputs,

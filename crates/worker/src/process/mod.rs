@@ -18,8 +18,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::reader::{ReadReply, Reader};
 use self::{compute::Compute, connections::Connections, metrics::METRICS, storage::Storage};
-use crate::{Input, Output, Snapshot, Worker, WorkerOptions};
-use metaroute_protocol::{Blob, NetworkCache, ReadId, ReadRequest, WorkerStatus};
+use crate::{Caches, Input, Output, Snapshot, Worker, WorkerOptions};
+use metaroute_protocol::{Blob, ReadId, ReadRequest, WorkerStatus};
 
 /// Sockets and compute threads wait while this many inputs are pending.
 const INPUT_QUEUE_LENGTH: usize = 256;
@@ -55,10 +55,10 @@ async fn run_until_terminated(
     tracing::info!(%id, address = options.address, stored = ?snapshot.state.get_position(), "starting");
     let (inputs, mut input_queue) = mpsc::channel(INPUT_QUEUE_LENGTH);
     let (reads, read_queue) = mpsc::channel(1);
-    let networks = Arc::new(NetworkCache::default());
+    let caches = Arc::new(Caches::default());
     let mut process = Process {
         connections: Connections::start(&config, id, inputs.clone()).await?,
-        compute: Compute::start(&config, &options, networks.clone(), inputs.clone())?,
+        compute: Compute::start(&config, &options, caches.clone(), inputs.clone())?,
         snapshot: watch::Sender::new(snapshot.clone()),
         tokens: watch::Sender::new(snapshot.state.tokens.and_then(|id| snapshot.blobs.get(id))),
         worker: Worker::new(Duration::ZERO, options, snapshot),
@@ -72,7 +72,7 @@ async fn run_until_terminated(
     let reader = Arc::new(Reader {
         id,
         config: config.clone(),
-        networks,
+        caches,
         snapshot,
         status,
         tokens: process.tokens.subscribe(),

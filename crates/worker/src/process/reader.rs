@@ -9,8 +9,8 @@ use metaroute_analysis::parse_lookups;
 use metaroute_api::{ApiError, ApiResult, NetworkReader, async_trait, format_routes, to_audit_report};
 use metaroute_policy::compile;
 use metaroute_protocol::{
-    AuditReport, AuditRequest, Blob, Identity, LocalReport, NetworkCache, NodeState, NodeStatus, Placement, Query,
-    ReadError, ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerStatus,
+    AuditReport, AuditRequest, Blob, Identity, LocalReport, NodeState, NodeStatus, Placement, Query, ReadError,
+    ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerStatus,
 };
 use metaroute_transport::{ClusterConfig, NodeId};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -26,7 +26,7 @@ pub(super) type ReadReply = oneshot::Sender<Result<Box<LocalReport>, ReadError>>
 pub(super) struct Reader {
     pub(super) id: NodeId,
     pub(super) config: Arc<ClusterConfig>,
-    pub(super) networks: Arc<NetworkCache>,
+    pub(super) caches: Arc<crate::Caches>,
     pub(super) snapshot: watch::Receiver<Snapshot>,
     pub(super) status: watch::Receiver<WorkerStatus>,
     pub(super) tokens: watch::Receiver<Option<Blob>>,
@@ -60,7 +60,7 @@ impl Reader {
         }
         if let Some(active) = state.get_active() {
             let placement: Placement = blobs.decode(active.placement)?;
-            let network = self.networks.load_network(&active.network, &blobs)?;
+            let network = self.caches.networks.load_network(&active.network, &blobs)?;
             if !placement.members.contains_key(&self.id.number) {
                 let error = ReadError::NotMember(self.id.number).to_string();
                 nodes.entry(self.id.number).and_modify(|node| node.error = Some(error));

@@ -22,9 +22,10 @@ pub use message::TableMessage;
 pub use peer_sessions::PeerState;
 
 use self::{message::Body, peer_sessions::PeerSessions, reads::Reads, table::VersionTable};
+use crate::Caches;
 use metaroute_policy::catch_panic;
 use metaroute_protocol::{
-    BlobStore, Configuration, LocalReport, NetworkCache, ReadError, ReadRequest, TableStatus, WorkerId,
+    BlobStore, CompiledReference, Configuration, LocalReport, ReadError, ReadRequest, TableStatus, WorkerId,
 };
 
 /// The stored configurations to run, with their blobs.
@@ -32,6 +33,8 @@ use metaroute_protocol::{
 pub struct TableSet {
     pub active: Option<Configuration>,
     pub prepared: Option<Configuration>,
+    /// Those that jobs have brought. The sources of another configuration are compiled here.
+    pub compiled: Vec<CompiledReference>,
     pub blobs: BlobStore,
 }
 
@@ -70,7 +73,7 @@ pub struct RoutingStatus {
 
 /// The routing state machine. It computes on the current rayon pool.
 pub struct Routing {
-    networks: Arc<NetworkCache>,
+    caches: Arc<Caches>,
     sessions: PeerSessions,
     pending_tables: Option<Box<TableSet>>,
     active: Option<VersionTable>,
@@ -84,9 +87,9 @@ pub struct Routing {
 
 impl Routing {
     /// Creates the routing of worker `local`, with no tables.
-    pub fn new(local: WorkerId, boot_id: u64, networks: Arc<NetworkCache>) -> Self {
+    pub fn new(local: WorkerId, boot_id: u64, caches: Arc<Caches>) -> Self {
         Self {
-            networks,
+            caches,
             sessions: PeerSessions::new(local, boot_id),
             pending_tables: None,
             active: None,
@@ -174,8 +177,11 @@ impl Routing {
     }
 
     /// Tables are matched by version, so an activation only moves the prepared table.
-    fn configure_tables(&mut self, TableSet { active, prepared, blobs }: TableSet) {
+    fn configure_tables(&mut self, TableSet { active, prepared, compiled, blobs }: TableSet) {
         let keeps_routes = !std::mem::take(&mut self.is_rebuild_pending);
+        if !keeps_routes {
+            self.caches.discard_executor();
+        }
         let old_active = self.active.as_ref().filter(|_| keeps_routes);
         let (stable, setup) = old_active.map(|table| (table.stable.clone(), table.setup.clone())).unwrap_or_default();
         let mut tables = BTreeMap::new();
@@ -193,7 +199,8 @@ impl Routing {
             let configuration = configuration?;
             let version = configuration.version;
             let bases = (tables.remove(&version), setup.as_deref());
-            let build_table = || VersionTable::build(bases, configuration, &blobs, &self.networks, self.sessions.local);
+            let build_table =
+                || VersionTable::build(bases, configuration, (&compiled, &blobs), &self.caches, self.sessions.local);
             let result = match is_prepared {
                 true => catch_panic(build_table).unwrap_or_else(|error| Err(error.into())),
                 false => build_table(),

@@ -7,12 +7,15 @@ use anyhow::anyhow;
 use metaroute_engine::{Checkpoint, Model, ShardSetup};
 use metaroute_network::Network;
 use metaroute_policy::{compile, memo};
-use metaroute_protocol::{Blob, BlobStore, Configuration, Convergence, NetworkCache, Placement, TableStatus, WorkerId};
+use metaroute_protocol::{
+    Blob, BlobStore, CompiledReference, Configuration, Convergence, Placement, TableStatus, WorkerId,
+};
 
 use super::convergence::{Inputs, Progress, StableState, ViewConvergence, is_subset};
 use super::message::{Encoding, Header};
 use super::peer_sessions::PeerSessions;
 use super::view::{TableIdentity, View};
+use crate::caches::{Caches, load_policy};
 use crate::{PeerState, TableMessage};
 
 pub(super) struct VersionTable {
@@ -44,31 +47,27 @@ impl VersionTable {
     pub(super) fn build(
         (previous, similar): (Option<Self>, Option<&ShardSetup>),
         configuration: Configuration,
-        blobs: &BlobStore,
-        networks: &NetworkCache,
+        (compiled, blobs): (&[CompiledReference], &BlobStore),
+        caches: &Caches,
         local: WorkerId,
     ) -> anyhow::Result<Self> {
         let mut previous = match previous {
             Some(table) if table.configuration == configuration => return Ok(table),
             other => other.filter(|table| table.configuration.sources == configuration.sources),
         };
-        let network = networks.load_network(&configuration.network, blobs)?;
+        let network = caches.networks.load_network(&configuration.network, blobs)?;
         let placement = Arc::new(blobs.decode::<Placement>(configuration.placement)?);
         previous.iter_mut().for_each(Self::leave_view);
         let own = previous.as_ref().and_then(|table| table.setup.as_deref());
         let (base, mut setup) = (own.or(similar), None);
         if placement.owners.contains(&local) {
+            let executor = caches.get_executor();
             let policy = match own {
-                Some(setup) => setup.model().policy().clone(),
-                None => {
-                    Arc::new(compile(&blobs.decode_shared(configuration.sources)?).map_err(|error| anyhow!("{error}"))?)
-                }
+                Some(setup) => setup.model().compiled_policy().clone(),
+                None => load_policy(&executor, configuration.sources, compiled, blobs)?,
             };
-            let model = match base {
-                Some(base) => base.model().derive(policy, network.clone())?,
-                None => Model::new(policy, network.clone())?,
-            };
-            setup = Some(Arc::new(ShardSetup::new(Arc::new(model), &placement.owners, local, base)));
+            let model = executor.models().load_model(&policy, &network, base.map(ShardSetup::model))?;
+            setup = Some(Arc::new(ShardSetup::new(model, &placement.owners, local, base)));
         }
         let (stable, checkpoint_before_outage, checkpoints) =
             previous.map(|table| (table.stable, table.checkpoint_before_outage, table.checkpoints)).unwrap_or_default();
@@ -226,7 +225,7 @@ impl VersionTable {
         };
         tracing::error!(version = self.identity.version, "a peer encodes routes differently: recompiling the policy");
         memo::clear_cache();
-        let policy = compile(&setup.model().policy().sources).map_err(|error| anyhow!("{error}"));
+        let policy = compile(setup.model().compiled_policy().sources()).map_err(|error| anyhow!("{error}"));
         match policy.and_then(|policy| Ok(Model::new(policy.into(), self.network.clone())?)) {
             Ok(model) => *setup = Arc::new(ShardSetup::new(model.into(), &self.placement.owners, local, None)),
             Err(error) => tracing::error!("cannot recompile the policy: {error:#}"),

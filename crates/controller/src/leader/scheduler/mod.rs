@@ -302,7 +302,7 @@ impl JobPlan {
 fn get_priority(plan: &JobPlan) -> JobPriority {
     match plan.job.task {
         Task::WarmUp { .. } | Task::Recheck { .. } => JobPriority::Background,
-        Task::Explain(_) | Task::Compile => JobPriority::Read,
+        Task::Explain(_) => JobPriority::Read,
         Task::DryRun { .. } | Task::Audit { .. } => JobPriority::Verdict,
         Task::Sweep { .. } | Task::FullDiff { .. } => JobPriority::Sweep,
     }

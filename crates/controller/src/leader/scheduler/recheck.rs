@@ -86,6 +86,8 @@ impl Recheck {
             tracing::error!("{message}");
             self.mismatch = Some(Mismatch { message, rebuild_time: now });
             self.results.clear();
+            // The workers may have received a faulty compilation from this node.
+            metaroute_policy::memo::clear_cache();
         }
     }
 

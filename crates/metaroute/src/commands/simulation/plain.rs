@@ -56,7 +56,7 @@ pub(super) fn run_phases(
     events.validate(model.network(), &[&model.policy().program], |policy| {
         allows_unsafe || metaroute_prover::is_accepted(policy)
     })?;
-    let mut scenario = Scenario::new(model.network().clone(), model.policy().clone(), 1);
+    let mut scenario = Scenario::new(model.network().clone(), model.compiled_policy().clone(), 1);
     scenario.allows_unsafe = allows_unsafe;
     let converge_model = |model| Simulation::converge(model, options, progress);
     let needs_analysis = base.is_some() || !assertions.is_empty() || model.network().demands().is_some();
@@ -79,7 +79,7 @@ pub(super) fn run_phases(
         }
         let policy = scenario.policy.clone();
         scenario.apply_phase(&events.file, phase)?;
-        let model = Arc::new(Model::new(scenario.policy.clone(), scenario.network.clone())?);
+        let model = Arc::new(Model::build(scenario.policy.clone(), scenario.network.clone(), None)?);
         simulation = run_phase(&scenario, &|| match Arc::ptr_eq(&scenario.policy, &policy) {
             true => simulation.apply_network(model.clone(), progress),
             false => converge_model(model.clone()),

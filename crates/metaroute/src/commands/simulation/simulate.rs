@@ -15,6 +15,7 @@ use metaroute_api::Timeout;
 use metaroute_engine::{Model, Progress};
 use metaroute_network::{Network, NetworkFiles, read_text};
 use metaroute_plain::Options;
+use metaroute_policy::ir::CompiledPolicy;
 use serde::Serialize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -159,8 +160,9 @@ impl Arguments {
         });
         let networks = networks.expect("the scope has run its task");
         let ((policy, base), network, base_network) = (policies?, networks.0?, networks.1?);
+        let policy = Arc::new(CompiledPolicy::new(policy));
         let base = (base.is_some() || base_network.is_some()).then(|| BaseVersion {
-            policy: base.unwrap_or_else(|| policy.clone()),
+            policy: base.map_or_else(|| policy.clone(), |base| CompiledPolicy::new(base).into()),
             network: base_network.unwrap_or_else(|| network.clone()),
         });
         ensure!(
@@ -170,7 +172,7 @@ impl Arguments {
         );
         Ok(Inputs {
             needs_loads: self.loads_out.is_some(),
-            model: Arc::new(Model::new(policy, network)?),
+            model: Arc::new(Model::build(policy, network, None)?),
             base,
             overrides: self.overrides.to_overrides(),
             events: load_events(self.events.as_deref())?,

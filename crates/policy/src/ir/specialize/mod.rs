@@ -65,7 +65,7 @@ impl<'a> Specializer<'a> {
     pub fn new(translator: &'a Translator, part: Part) -> Self {
         let (part_index, known_member) = match part {
             Part::Denials => (translator.components.len(), None),
-            Part::Extend(id) => (id, translator.known_members[id]),
+            Part::Extend(id) => (id, translator.rules.known_members[id]),
             Part::ExactExtend(id) => (id, None),
         };
         Self {
@@ -86,7 +86,7 @@ impl<'a> Specializer<'a> {
     pub fn specialize(&mut self, read: &impl Fn(Operand) -> Value) -> StatementId {
         poll_cancellation();
         let translator = self.translator;
-        self.specialize_action(&translator.terms.parts[self.part_index], &Site::new(translator, read, None))
+        self.specialize_action(&translator.rules.terms.parts[self.part_index], &Site::new(translator, read, None))
     }
 
     pub fn get_statement(&self, id: StatementId) -> &Shared<Statement> {

@@ -20,7 +20,7 @@ fn create_tables(events: &[Event]) -> Box<TableSet> {
             .map(|blob| blobs.insert(blob));
     let network = NetworkReference { inventory, event_batches: vec![batch] };
     let active = Configuration { version: 1, sources, epoch: events.len() as u64, network, placement };
-    Box::new(TableSet { active: Some(active), prepared: None, blobs })
+    Box::new(TableSet { active: Some(active), blobs, ..TableSet::default() })
 }
 
 /// Returns `routed_count` of an audit at `now`, and then marks the cached audit.

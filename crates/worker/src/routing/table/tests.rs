@@ -23,7 +23,7 @@ fn create_tables() -> Box<TableSet> {
         network: NetworkReference { inventory: blobs.insert(Blob::encode(&network)), event_batches: Vec::new() },
         placement: blobs.insert(Blob::encode(&placement)),
     });
-    Box::new(TableSet { active, prepared: None, blobs })
+    Box::new(TableSet { active, blobs, ..TableSet::default() })
 }
 
 /// Returns two configured workers with one router each. The first has miscompiled its sources to another layout.

@@ -1,0 +1,73 @@
+//! A compiled policy as a blob. The leader compiles each edit once, and workers decode the parts that have changed.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use metaroute_policy::ir::{CompiledPolicy, Encoded, EncodedNode};
+use metaroute_policy::{Sources, compile, memo};
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, BlobId};
+
+/// The number of compiled versions that a node keeps: those of a burst of edits, and their bases. They share most of their memory.
+pub const RETAINED_VERSION_COUNT: usize = 32;
+
+/// States that blob `compiled` is the [`CompiledPolicy`] of blob `sources`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CompiledReference {
+    pub sources: BlobId,
+    pub compiled: BlobId,
+}
+
+/// The least recently used first.
+static ENTRIES: Mutex<Vec<Arc<Entry>>> = Mutex::new(Vec::new());
+
+struct Entry {
+    /// [`memo::get_generation`], and the blob of the sources.
+    key: (u64, BlobId),
+    encoded: Encoded<Blob>,
+}
+
+impl EncodedNode for Blob {
+    fn from_leaf(bytes: Vec<u8>) -> Self {
+        Self::from_node(bytes.into_boxed_slice().into(), Vec::new())
+    }
+
+    fn from_children(children: Vec<Self>) -> Self {
+        Self::from_children(children)
+    }
+
+    fn get_hash(&self) -> u128 {
+        self.id().get_hash()
+    }
+
+    fn get_bytes(&self) -> &[u8] {
+        self.get_own_bytes()
+    }
+
+    fn children(&self) -> &[Self] {
+        self.children()
+    }
+}
+
+fn lock_entries() -> MutexGuard<'static, Vec<Arc<Entry>>> {
+    ENTRIES.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Blob {
+    /// Returns the [`CompiledPolicy`] of the [`Sources`] in this blob, unless they have an error. The result for a recent
+    /// version takes no time.
+    pub fn compile_policy(&self) -> Option<Self> {
+        let key = (memo::get_generation(), self.id());
+        let cached = lock_entries().iter().find(|entry| entry.key == key).cloned();
+        let entry = cached.or_else(|| {
+            let sources: Arc<Sources> = self.decode_arc().ok()?;
+            Some(Arc::new(Entry { key, encoded: CompiledPolicy::new(compile(&sources).ok()?.into()).encode() }))
+        })?;
+        let mut entries = lock_entries();
+        entries.retain(|other| other.key.0 == key.0 && other.key != key);
+        let _evicted = (entries.len() == RETAINED_VERSION_COUNT).then(|| entries.remove(0));
+        entries.push(entry.clone());
+        drop(entries);
+        Some(entry.encoded.node.clone())
+    }
+}
