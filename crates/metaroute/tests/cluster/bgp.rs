@@ -30,7 +30,7 @@ fn wait_for_simulated_routes(cluster: &TestCluster, policy: &Path) -> String {
         let audit = cluster.run_command(&[&"audit", &"--json"]).parse_json();
         audit["is_complete"] == true && summarize_phase(&audit) == summarize_phase(expected)
     });
-    expected["digest"].to_string()
+    expected["forwarding_digest"].as_str().unwrap().to_owned()
 }
 
 #[test]
@@ -61,8 +61,8 @@ fn hierarchy_with_a_route_map_follows_edits_and_refuses_a_cycle() {
             &"--allow=leak",
         ])
     };
-    let output = update_links(format!("{}{},{},customer,1,120,80\n", files.links, ends[1], ends[0])).assert_status(2);
-    assert_contains(output.stderr, "its own indirect provider");
+    let output = update_links(format!("{}{},{},customer,1,120,80\n", files.links, ends[1], ends[0])).assert_status(1);
+    assert_contains(output.stdout, "its own indirect provider");
     update_links(files.links.replace("customer,1,120", "peer,1,100")).assert_status(0);
     assert_ne!(wait_for_simulated_routes(&cluster, &policy), second_digest);
 }
