@@ -3,7 +3,6 @@
 use crate::{ApiError, ApiResult};
 use metaroute_analysis::{Lookup, PhaseReport, write_routes_csv};
 use metaroute_protocol::{AuditReport, LocalReport, ReadError, RoutesResponse, ViewReport};
-use metaroute_transport::NodeId;
 
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
@@ -33,7 +32,7 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
         events: local.network.list_events_in_force().iter().map(ToString::to_string).collect(),
         has_quorum,
         is_version_confirmed: !local.report.is_version_unconfirmed,
-        workers: members.iter().copied().map(NodeId::worker).collect(),
+        workers: local.roster.list_nodes(members),
         is_complete: outage.is_empty(),
         outage,
         assertions: None,

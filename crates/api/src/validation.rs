@@ -129,7 +129,7 @@ impl Validate for RolloutRequest {
 impl Validate for WorkerRequest {
     fn validate(&self) -> ApiResult<()> {
         require!(self.id.role == Role::Worker, "{} is not a worker", self.id);
-        if let WorkerAction::Add { address, api_address } = &self.action {
+        if let WorkerAction::Add { address, api_address, .. } = &self.action {
             for (name, value) in [("address", address), ("api_address", api_address)] {
                 let is_valid = value
                     .parse()

@@ -33,6 +33,14 @@ type Refusal = {
   reason: string;
 };
 type Outage = { workers: string[]; routers: string[]; links: string[][]; partitions: string[][] };
+type Fleet = {
+  standby_count: number;
+  available_standby_count: number;
+  is_partitioned: boolean;
+  rollout_blocker: string | null;
+  faulty_workers: { id: string; fault: string; is_host: boolean; successor: string | null }[];
+  replacements: { time: string; worker: string; successor: string; fault: string }[];
+};
 type Status = {
   deployed_version: number;
   committed_version: number;
@@ -44,6 +52,7 @@ type Status = {
   assertions_hash: string;
   state_id: string | null;
   outage: Outage;
+  fleet: Fleet | null;
   routed_count: number | null;
   prohibited_count: number | null;
   nodes: NodeStatus[];

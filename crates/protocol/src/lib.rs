@@ -15,7 +15,9 @@ mod partitioner;
 mod placement;
 mod relay_tree;
 mod report;
+mod roster;
 mod shared_value;
+mod stored_placement;
 mod time_slice;
 pub mod types;
 
@@ -33,6 +35,7 @@ pub use node_patch::NodePatch;
 pub use placement::*;
 pub use relay_tree::{Relay, list_relays};
 pub use report::*;
+pub use roster::*;
 pub use shared_value::{SharedValue, split_chunks};
 pub use time_slice::TimeSlicer;
 pub use types::*;

@@ -4,6 +4,7 @@
 //! its actual state in a [`WorkerStatus`]. Any message may be lost, duplicated or reordered.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,13 +12,14 @@ use metaroute_analysis::{Retention, SliceSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Blob, BlobId, CHUNK_LENGTH, Chunk, ChunkRequest, Configuration, EncodedJob, Lane, LogPosition, Manifest,
-    NetworkReference, PatchReference, ReadError, ReadRequest, Relay, TableStatus, ViewReport, WorkerId,
+    Assignment, Blob, BlobId, CHUNK_LENGTH, Chunk, ChunkRequest, Configuration, EncodedJob, Lane, Lease, LogPosition,
+    Manifest, NetworkReference, PatchReference, ReadError, ReadRequest, Relay, Roster, TableStatus, ViewReport,
+    WorkerId,
 };
 
 /// A worker sends its status to every controller at this interval, and to the leader whenever it changes.
 pub const STATUS_INTERVAL: Duration = Duration::from_secs(1);
-/// A worker's lease lasts this long, and a controller considers a worker unreachable after this much silence.
+/// After this much silence, a controller considers a worker unreachable, and a worker has no quorum.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Identifies a job among those of one controller, across its restarts.
@@ -54,11 +56,11 @@ pub enum WorkerMessage {
         id: ReadId,
         result: Result<Box<ViewReport>, ReadError>,
     },
-    /// The process has dropped its routes, has written the stopped mark and is exiting.
+    /// The process has dropped its routes and is exiting.
     Stopped {
         boot_id: u64,
     },
-    /// The workers of the stored manifest, which has `position`.
+    /// The members in the stored roster. `position` is that of the stored manifest.
     Members {
         position: Option<LogPosition>,
         addresses: BTreeMap<WorkerId, String>,
@@ -102,7 +104,7 @@ impl ControllerMessage {
     }
 }
 
-/// The desired state of a worker, which also renews its lease for [`SILENCE_TIMEOUT`].
+/// The desired state of a worker.
 ///
 /// A leader with a quorum sends one whenever the content changes, and at least every [`STATUS_INTERVAL`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +115,11 @@ pub struct Directive {
     /// The incarnation that may leave `recovering` once it has stored `manifest`. The leader sets it only when its
     /// `boot_id` is registered in the log, and a quorum has confirmed the leadership after its first status arrived.
     pub admitted: Option<Incarnation>,
+    /// For `admitted`, if it is a host without a successor. It counts from a status that preceded a confirmation of the
+    /// leadership.
+    pub lease: Option<Lease>,
+    /// Omitted if the worker's last status shows that it has the newest one.
+    pub roster: Option<Arc<Roster>>,
     /// The newest entry that the leader has applied.
     pub confirmed: LogPosition,
     /// The history of `confirmed`; `None` before the first restore.
@@ -123,10 +130,10 @@ pub struct Directive {
     pub manifest: Option<Manifest>,
     /// The configuration to store and converge in a second table. Its removal without a commit is an abort.
     pub proposal: Option<Configuration>,
-    /// The newest version that every worker that is not stopped has activated, for `status --node`.
+    /// The newest version that every host that is not stopped has activated, for `status --node`.
     pub deployed_version: u64,
-    /// The workers that rollouts skip.
-    pub stopped_workers: Vec<WorkerId>,
+    /// The hosts that rollouts skip, each with the entry that says so.
+    pub stopped_hosts: BTreeMap<WorkerId, LogPosition>,
     /// The named API tokens as of `confirmed`, for reads with `--node`: a `BTreeMap<String, Identity>` by hash.
     pub tokens: Option<BlobId>,
     /// Set after a failed recheck. For each new value, the worker discards its routes and converges from empty tables.
@@ -165,18 +172,27 @@ pub struct WorkerStatus {
     pub incarnation: Incarnation,
     /// Increases with every status of one `boot_id`.
     pub sequence: u64,
+    /// On the worker's clock, from which its lease counts.
+    pub send_time: Duration,
     pub pid: u32,
+    /// The shard of `active` and `prepared`. A successor has the next generation.
+    pub assignment: Option<Assignment>,
+    /// The position of the newest roster seen.
+    pub roster_position: Option<LogPosition>,
+    /// The workers with which it has a session.
+    pub connected_peers: Vec<WorkerId>,
     /// A recovering worker hosts no routes. It still runs jobs.
     pub is_recovering: bool,
-    /// Whether this incarnation is admitted and its lease is current.
+    /// Whether this incarnation is admitted, and has had a directive within [`SILENCE_TIMEOUT`].
     pub has_quorum: bool,
-    /// Whether this process has caught up with a quorum, or with a worker that has.
+    /// Whether it holds a lease and has caught up, so that no rollout can have skipped it.
     pub is_version_confirmed: bool,
     /// The position of the stored manifest; `None` for an empty disk.
     pub stored: Option<LogPosition>,
     /// The highest version that this disk has ever held, committed or proposed. No restore reuses it.
     pub stored_version: u64,
-    /// The epoch of the stored manifest.
+    /// The version and the epoch of the stored manifest.
+    pub committed_version: u64,
     pub stored_epoch: u64,
     /// The newest [`Directive::history_id`] seen.
     pub history_id: Option<HistoryId>,
@@ -186,8 +202,6 @@ pub struct WorkerStatus {
     pub replaced_confirmed: Option<LogPosition>,
     /// The value of `confirmed` that is on disk.
     pub stored_confirmed: LogPosition,
-    /// The number of workers in the stored manifest, or 0 if this worker is not among them.
-    pub member_count: usize,
     /// The newest [`Directive::term`] seen. Stored with each manifest.
     pub term: u64,
     /// The table that forwards. Its version acknowledges an activation.

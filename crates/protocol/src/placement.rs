@@ -1,4 +1,4 @@
-//! Assignment of routers to workers. Later changes move few routers, by greedy graph growing.
+//! Assignment of routers to shards. Later changes move few routers, by greedy graph growing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -7,8 +7,9 @@ use std::ops::RangeInclusive;
 use metaroute_network::Network;
 use serde::{Deserialize, Serialize};
 
-use crate::WorkerId;
+use crate::ShardId;
 use crate::partitioner::partition_graph;
+use crate::stored_placement::StoredPlacement;
 
 /// A worker's load may differ from its target by one part in this many, to keep a region whole. A split region costs
 /// more than the imbalance: see `journal/reconvergence.md`.
@@ -61,56 +62,55 @@ impl From<&Network> for Topology {
     }
 }
 
-/// A worker in a [`Placement`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// A shard in a [`Placement`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Member {
-    /// Where it accepts connections from other nodes.
-    pub address: String,
-    /// The workers that host neighbors of its routers, and any that are needed to connect the graph of workers.
-    pub neighbors: BTreeSet<WorkerId>,
+    /// The shards that have neighbors of its routers, and any that are needed to connect the graph of shards.
+    pub neighbors: BTreeSet<ShardId>,
 }
 
-/// Which worker hosts each router, and which workers connect to each other.
+/// The shard of each router, and which shards connect to each other. Every shard has a router.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredPlacement", into = "StoredPlacement")]
 pub struct Placement {
     /// Indexed by router.
-    pub owners: Vec<WorkerId>,
-    pub members: BTreeMap<WorkerId, Member>,
+    pub owners: Vec<ShardId>,
+    pub members: BTreeMap<ShardId, Member>,
 }
 
 impl Placement {
-    /// Assigns every router to one of the workers in `addresses`, deterministically.
+    /// Assigns every router to one of the shards in `candidates`, deterministically.
     ///
-    /// A router stays with its previous owner unless that worker is gone or a new worker needs routers.
+    /// A router stays with its previous owner unless that shard is gone or a new shard needs routers.
     ///
     /// # Panics
-    /// If `addresses` is empty.
+    /// If `candidates` is empty.
     pub fn compute(
         topology: &Topology,
-        addresses: &BTreeMap<WorkerId, String>,
-        get_previous_owner: impl Fn(u32) -> Option<WorkerId>,
+        candidates: &BTreeSet<ShardId>,
+        get_previous_owner: impl Fn(u32) -> Option<ShardId>,
     ) -> Self {
-        Self::compute_with_recipients(topology, addresses, |_| true, get_previous_owner)
+        Self::compute_with_recipients(topology, candidates, |_| true, get_previous_owner)
     }
 
-    /// As [`Self::compute`], but routers move only to workers that satisfy `is_recipient`, unless none does.
+    /// As [`Self::compute`], but routers move only to shards that satisfy `is_recipient`, unless none does.
     pub fn compute_with_recipients(
         topology: &Topology,
-        addresses: &BTreeMap<WorkerId, String>,
-        is_recipient: impl Fn(WorkerId) -> bool,
-        get_previous_owner: impl Fn(u32) -> Option<WorkerId>,
+        candidates: &BTreeSet<ShardId>,
+        is_recipient: impl Fn(ShardId) -> bool,
+        get_previous_owner: impl Fn(u32) -> Option<ShardId>,
     ) -> Self {
-        let has_recipient = addresses.keys().copied().any(&is_recipient);
-        let is_recipient = |&worker: &WorkerId| !has_recipient || is_recipient(worker);
-        assert!(!addresses.is_empty(), "addresses must contain at least one worker");
+        let has_recipient = candidates.iter().copied().any(&is_recipient);
+        let is_recipient = |&worker: &ShardId| !has_recipient || is_recipient(worker);
+        assert!(!candidates.is_empty(), "candidates must contain at least one shard");
         let previous_owners: Vec<_> = (0..topology.regions.len() as u32)
-            .map(|router| get_previous_owner(router).filter(|owner| addresses.contains_key(owner)))
+            .map(|router| get_previous_owner(router).filter(|owner| candidates.contains(owner)))
             .collect();
         let has_evicted_owner =
             |&router: &usize| previous_owners[router].is_none() && get_previous_owner(router as u32).is_some();
         let evicted_routers = Vec::from_iter((0..previous_owners.len()).filter(has_evicted_owner));
         let previous_hosts: BTreeSet<_> = previous_owners.iter().flatten().collect();
-        let mut workers: Vec<_> = addresses.keys().copied().collect();
+        let mut workers: Vec<_> = candidates.iter().copied().collect();
         workers.sort_by_key(|worker| {
             (!previous_hosts.contains(worker), !previous_hosts.contains(worker) && !is_recipient(worker))
         });
@@ -141,25 +141,23 @@ impl Placement {
             partition.fill_underloaded_parts(previous_hosts.len());
         }
 
-        let owners = partition.parts.iter().map(|part| workers[part.expect("every router is assigned")]).collect();
-        let members = addresses
-            .iter()
-            .map(|(&worker, address)| (worker, Member { address: address.clone(), neighbors: BTreeSet::new() }))
-            .collect();
+        let owners =
+            Vec::from_iter(partition.parts.iter().map(|part| workers[part.expect("every router is assigned")]));
+        let members = owners.iter().map(|&shard| (shard, Member::default())).collect();
         let mut placement = Self { owners, members };
         for &TopologyLink { routers: [router, neighbor], .. } in &topology.links {
             placement.connect_workers(placement.owners[router as usize], placement.owners[neighbor as usize]);
         }
-        placement.connect_components(&workers);
+        placement.connect_components();
         placement
     }
 
-    /// Lists the routers that `worker` hosts.
-    pub fn list_routers(&self, worker: WorkerId) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.owners).filter(move |&(_, &owner)| owner == worker).map(|(router, _)| router)
+    /// Lists the routers of `shard`.
+    pub fn list_routers(&self, shard: ShardId) -> impl Iterator<Item = u32> {
+        (0..).zip(&self.owners).filter(move |&(_, &owner)| owner == shard).map(|(router, _)| router)
     }
 
-    fn connect_workers(&mut self, first: WorkerId, second: WorkerId) {
+    fn connect_workers(&mut self, first: ShardId, second: ShardId) {
         for (worker, neighbor) in [(first, second), (second, first)] {
             if let Some(member) = self.members.get_mut(&worker).filter(|_| worker != neighbor) {
                 member.neighbors.insert(neighbor);
@@ -167,11 +165,11 @@ impl Placement {
         }
     }
 
-    /// Joins the components in a binary tree, so that manifests and reads reach every worker of a healthy cluster.
-    fn connect_components(&mut self, workers: &[WorkerId]) {
+    /// Joins the components in a binary tree, so that manifests and reads reach every shard of a healthy cluster.
+    pub(crate) fn connect_components(&mut self) {
         let mut visited = BTreeSet::new();
         let mut roots = Vec::new();
-        for &root in workers {
+        for &root in self.members.keys() {
             if visited.insert(root) {
                 roots.push(root);
                 let mut stack = vec![root];

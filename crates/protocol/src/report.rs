@@ -10,7 +10,7 @@ use metaroute_engine::{Selection, ShardAudit};
 use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Connectivity, Outage, Placement, WorkerId};
+use crate::{Connectivity, Outage, Placement, Roster, ShardId, WorkerId};
 
 /// The most (prefix, router) pairs in one [`Query::Routes`].
 pub const MAX_ROUTE_COUNT: usize = 4_000_000;
@@ -22,8 +22,8 @@ pub const RETURN_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewId {
     pub counter: u64,
-    /// The worker that started the view: the root of its spanning tree.
-    pub root: WorkerId,
+    /// The shard that started the view: the root of its spanning tree.
+    pub root: ShardId,
     pub root_boot_id: u64,
 }
 
@@ -43,15 +43,15 @@ pub struct TableStatus {
 pub struct Convergence {
     pub view: ViewId,
     /// The neighbors in the placement that are connected in this view.
-    pub peers: Vec<WorkerId>,
+    pub peers: Vec<ShardId>,
     /// The other neighbors. One that is not stopped indicates a partition.
-    pub missing_peers: Vec<WorkerId>,
+    pub missing_peers: Vec<ShardId>,
     /// Of the worker's own routers. `route_change_count` covers the current version and epoch.
     pub totals: Totals,
 }
 
 /// Sums `tables`, if all have converged at `version` and `epoch`, and every connected peer is listed in the same view.
-pub fn merge_tables(tables: &BTreeMap<WorkerId, &TableStatus>, version: u64, epoch: u64) -> Option<Totals> {
+pub fn merge_tables(tables: &BTreeMap<ShardId, &TableStatus>, version: u64, epoch: u64) -> Option<Totals> {
     let mut audit = ShardAudit::default();
     for table in tables.values() {
         let convergence = table.convergence.as_ref().filter(|_| (table.version, table.epoch) == (version, epoch))?;
@@ -111,7 +111,7 @@ pub struct ViewReport {
     pub version: u64,
     pub epoch: u64,
     pub connectivity: Connectivity,
-    /// Whether the worker that received the read holds a lease.
+    /// Whether the worker that received the read is in contact with a quorum.
     pub has_quorum: bool,
     /// Whether a rollout may have skipped that worker.
     pub is_version_unconfirmed: bool,
@@ -140,9 +140,7 @@ impl ViewReport {
             network,
         );
         phase.violations.extend(self.audit.imbalances.keys().take(10).map(|[sender, receiver]| {
-            format!(
-                "the routes that worker-{receiver} has received differ from those that worker-{sender} has selected"
-            )
+            format!("the routes that shard {receiver} has received differ from those that shard {sender} has selected")
         }));
         phase
     }
@@ -166,22 +164,19 @@ pub struct LocalReport {
     pub report: ViewReport,
     pub network: Network,
     pub placement: Arc<Placement>,
+    /// Empty in an output of routing, which knows only shards.
+    pub roster: Arc<Roster>,
 }
 
 impl LocalReport {
     /// Lists what the intended network has up and the report lacks.
     pub fn describe_outage(&self) -> Outage {
-        self.report.connectivity.describe_outage(&self.network, &self.placement)
+        self.report.connectivity.describe_outage(&self.network, &self.placement, &self.roster)
     }
 
-    /// Fails if the report covers no worker that hosts a router.
+    /// Fails if the report covers no shard.
     pub fn require_members(&self) -> Result<(), ReadError> {
-        let members = &self.report.connectivity.members;
-        if self.placement.owners.iter().any(|owner| members.contains(owner)) {
-            Ok(())
-        } else {
-            Err(ReadError::NoWorkers)
-        }
+        if self.report.connectivity.members.is_empty() { Err(ReadError::NoWorkers) } else { Ok(()) }
     }
 }
 
@@ -190,7 +185,7 @@ impl LocalReport {
 pub enum ReadError {
     #[error("the worker is recovering and has no routes yet")]
     Recovering,
-    #[error("worker-{0} hosts no routers: it was evicted, or has not been added to the cluster")]
+    #[error("worker-{0} hosts no routers: it is a standby, was evicted, or has not been added; ask one that does")]
     NotMember(WorkerId),
     #[error(
         "no worker hosts routes, or the answering node reaches none that does; `status` shows the state of each worker"

@@ -3,23 +3,24 @@
 use std::collections::BTreeSet;
 
 use metaroute_network::{GeneratorOptions, generate_network};
-use metaroute_protocol::{Placement, Topology, TopologyLink, WorkerId};
+use metaroute_protocol::{Placement, ShardId, Topology, TopologyLink};
 
 fn create_topology() -> Topology {
     let options = GeneratorOptions { destination_count: 10, ..GeneratorOptions::default() };
     Topology::from(&generate_network(options).unwrap().files.parse().unwrap())
 }
 
-fn place_routers(topology: &Topology, workers: impl Iterator<Item = WorkerId>, previous: &[WorkerId]) -> Placement {
-    let addresses = workers.map(|worker| (worker, String::new())).collect();
-    let placement = Placement::compute(topology, &addresses, |router| previous.get(router as usize).copied());
+fn place_routers(topology: &Topology, workers: impl Iterator<Item = ShardId>, previous: &[ShardId]) -> Placement {
+    let shards = workers.collect();
+    let placement = Placement::compute(topology, &shards, |router| previous.get(router as usize).copied());
     let hosts = BTreeSet::from_iter(&placement.owners);
     assert_eq!(
         hosts.len(),
-        addresses.len().min(topology.regions.len()).min(32.max(topology.regions.len() / 150)),
+        shards.len().min(topology.regions.len()).min(32.max(topology.regions.len() / 150)),
         "the other workers stand by"
     );
     let mean_load = topology.regions.len() as f64 / hosts.len() as f64;
+    assert!(hosts.iter().copied().eq(placement.members.keys()), "every shard must have a router");
     for &worker in hosts {
         let load = placement.list_routers(worker).count() as f64;
         assert!((0.5 * mean_load..=1.0 + 1.25 * mean_load).contains(&load), "load {load}, mean load {mean_load}");
@@ -30,7 +31,7 @@ fn place_routers(topology: &Topology, workers: impl Iterator<Item = WorkerId>, p
             stack.extend(&placement.members[&worker].neighbors);
         }
     }
-    assert_eq!(visited.len(), addresses.len(), "the workers must be connected");
+    assert_eq!(visited.len(), placement.members.len(), "the shards must be connected");
     placement
 }
 
@@ -38,7 +39,7 @@ fn count_cut_links<T: Eq>(topology: &Topology, labels: &[T]) -> usize {
     topology.links.iter().filter(|link| labels[link.routers[0] as usize] != labels[link.routers[1] as usize]).count()
 }
 
-fn list_moves(before: &Placement, after: &Placement) -> Vec<(WorkerId, WorkerId)> {
+fn list_moves(before: &Placement, after: &Placement) -> Vec<(ShardId, ShardId)> {
     before.owners.iter().copied().zip(after.owners.iter().copied()).filter(|(old, new)| old != new).collect()
 }
 
@@ -113,9 +114,9 @@ fn uneven_loads_move_no_router_between_the_remaining_workers() {
         let count_routers = |worker| if worker == 1 { 40 * host_count as usize } else { 10 };
         let owners = Vec::from_iter((1..=host_count).flat_map(|worker| vec![worker; count_routers(worker)]));
         let topology = Topology { regions: owners.iter().map(|&owner| owner as usize).collect(), links: Vec::new() };
-        let change_workers = |before: &Placement, last_worker: WorkerId| {
-            let addresses = (1..=last_worker).filter(|&worker| worker != 2).map(|worker| (worker, String::new()));
-            Placement::compute(&topology, &addresses.collect(), |router| Some(before.owners[router as usize]))
+        let change_workers = |before: &Placement, last_worker: ShardId| {
+            let shards = (1..=last_worker).filter(|&worker| worker != 2);
+            Placement::compute(&topology, &shards.collect(), |router| Some(before.owners[router as usize]))
         };
         let before = Placement { owners, ..Placement::default() };
         let evicted = change_workers(&before, worker_count);
@@ -130,11 +131,11 @@ fn routers_of_an_evicted_worker_move_only_to_recipients() {
     let topology = Topology { regions: (0..640).map(|router| router / 5).collect(), links: Vec::new() };
     for (worker_count, recipient) in [(4, 3), (34, 3), (34, 34)] {
         let before = place_routers(&topology, 1..=worker_count, &[]);
-        let addresses = (2..=worker_count).map(|worker| (worker, String::new())).collect();
+        let shards = (2..=worker_count).collect();
         let get_owner = |router| Some(before.owners[router as usize]);
-        let after = Placement::compute_with_recipients(&topology, &addresses, |worker| worker == recipient, get_owner);
+        let after = Placement::compute_with_recipients(&topology, &shards, |worker| worker == recipient, get_owner);
         assert_eq!(BTreeSet::from_iter(list_moves(&before, &after)), [(1, recipient)].into());
-        let expected = Placement::compute(&topology, &addresses, get_owner);
-        assert_eq!(Placement::compute_with_recipients(&topology, &addresses, |_| false, get_owner), expected);
+        let expected = Placement::compute(&topology, &shards, get_owner);
+        assert_eq!(Placement::compute_with_recipients(&topology, &shards, |_| false, get_owner), expected);
     }
 }

@@ -22,6 +22,7 @@ pub(crate) trait ControlModel: Sized {
 
     fn get_active(&self) -> &Configuration;
     fn get_intent(&self) -> Intent;
+    fn get_roster(&self) -> Roster;
     fn handle_message(cluster: &mut Cluster<Self>, controller: ControllerId, worker: WorkerId, message: WorkerMessage);
 }
 
@@ -32,7 +33,7 @@ enum Delivery<L> {
     Routing(RoutingInput),
     RoutingStep,
     /// A write reaches the disk. A kill before that loses it.
-    Write(Box<Snapshot>, bool),
+    Write(Box<Snapshot>),
     Callback(Callback<L>),
 }
 
@@ -55,7 +56,6 @@ struct Process<L> {
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
     pub(crate) snapshot: Snapshot,
-    pub(crate) is_marked_stopped: bool,
     pub(crate) is_full: bool,
     /// The contents of the lock file.
     pub(crate) boot_id: u64,
@@ -92,7 +92,7 @@ pub(crate) struct Cluster<L> {
     /// The probability of each of loss, duplication and reordering.
     pub(crate) fault_probability: f64,
     /// Every table that was ever reported as converged.
-    pub(crate) convergences: BTreeMap<ViewId, BTreeMap<WorkerId, TableStatus>>,
+    pub(crate) convergences: BTreeMap<ViewId, BTreeMap<ShardId, TableStatus>>,
     pub(crate) table_message_count: usize,
     pub(crate) update_byte_count: usize,
     pub(crate) read_result: Option<Result<Box<LocalReport>, ReadError>>,
@@ -139,7 +139,7 @@ impl<L: ControlModel> Cluster<L> {
 
     pub(crate) fn start_worker(&mut self, id: WorkerId) {
         self.kill_worker(id);
-        let Disk { snapshot, is_marked_stopped, .. } = self.get_disk(id).clone();
+        let snapshot = self.get_disk(id).snapshot.clone();
         let (boot_id, caches) = (self.rng.random(), Arc::new(Caches::default()));
         self.get_disk(id).boot_id = boot_id;
         let options = WorkerOptions {
@@ -148,7 +148,6 @@ impl<L: ControlModel> Cluster<L> {
             boot_id,
             pid: id,
             controllers: L::CONTROLLERS.to_vec(),
-            is_marked_stopped,
             heartbeat_interval: Duration::from_millis(250),
             failure_timeout: FAILURE_TIMEOUT,
         };
@@ -268,9 +267,7 @@ impl<L: ControlModel> Cluster<L> {
         let previous_timeout = process.worker.poll_timeout();
         match delivery {
             Delivery::Worker(input) => process.worker.handle_input(self.now, *input),
-            Delivery::Write(snapshot, clears_stopped_mark) => {
-                return self.write_disk(id, *snapshot, clears_stopped_mark);
-            }
+            Delivery::Write(snapshot) => return self.write_disk(id, *snapshot),
             Delivery::Routing(input) => {
                 process.routing.handle_input(input);
                 process.is_step_scheduled = true;
@@ -280,8 +277,12 @@ impl<L: ControlModel> Cluster<L> {
         let status = process.worker.status();
         self.active_versions.extend(status.active.as_ref().map(|table| (id, table.version)));
         for table in status.active.iter().chain(&status.prepared) {
-            if let Some(convergence) = &table.convergence {
-                self.convergences.entry(convergence.view).or_default().entry(id).or_insert_with(|| table.clone());
+            if let Some((convergence, assignment)) = table.convergence.as_ref().zip(status.assignment) {
+                self.convergences
+                    .entry(convergence.view)
+                    .or_default()
+                    .entry(assignment.shard)
+                    .or_insert_with(|| table.clone());
             }
         }
         let outputs: Vec<_> = std::iter::from_fn(|| process.worker.poll_output()).collect();
@@ -318,9 +319,7 @@ impl<L: ControlModel> Cluster<L> {
                 });
             }
             Output::DisconnectPeer(peer) => _ = self.channel_times.remove(&(id, peer)),
-            Output::Store { snapshot, clears_stopped_mark } => {
-                self.send_ordered((id, id), id, Delivery::Write(snapshot, clears_stopped_mark));
-            }
+            Output::Store(snapshot) => self.send_ordered((id, id), id, Delivery::Write(snapshot)),
             Output::Routing(mut input) => {
                 if let RoutingInput::Configure(tables) | RoutingInput::Rebuild(tables) = &mut input
                     && self.routing_ignores_events
@@ -355,7 +354,7 @@ impl<L: ControlModel> Cluster<L> {
         }
     }
 
-    fn write_disk(&mut self, id: WorkerId, snapshot: Snapshot, clears_stopped_mark: bool) {
+    fn write_disk(&mut self, id: WorkerId, snapshot: Snapshot) {
         if self.get_disk(id).is_full {
             return self.send_input(id, Input::Stored(Err("the disk is full".to_owned())));
         }
@@ -364,9 +363,7 @@ impl<L: ControlModel> Cluster<L> {
             self.intents.entry((version, epoch)).or_insert_with(|| Intent::load(configuration, &snapshot.blobs));
             self.stored_versions.insert((id, version, epoch));
         }
-        let disk = self.get_disk(id);
-        disk.snapshot = snapshot;
-        disk.is_marked_stopped &= !clears_stopped_mark;
+        self.get_disk(id).snapshot = snapshot;
         self.send_input(id, Input::Stored(Ok(())));
     }
 

@@ -13,9 +13,10 @@ use metaroute_controller::leader::{
 };
 use metaroute_controller::state::{Change, Command, Rollout, State};
 use metaroute_protocol::{
-    Bytes, Configuration, ControllerId, ControllerMessage, JobRequest, LogPosition, Timestamp, WorkerId, WorkerMessage,
+    Bytes, Configuration, ControllerId, ControllerMessage, JobRequest, LogPosition, Roster, Timestamp, WorkerId,
+    WorkerMessage,
 };
-use metaroute_transport::{ClusterConfig, NodeConfig, NodeId};
+use metaroute_transport::{ClusterConfig, NodeConfig, NodeId, Settings};
 use rand::Rng;
 
 use crate::admin_writes::AdminHistory;
@@ -66,6 +67,7 @@ pub(crate) struct Controllers {
     /// Every job that leaders have sent.
     pub(crate) sent_jobs: Vec<(WorkerId, JobRequest)>,
     initial_worker_count: u32,
+    initial_standby_count: u32,
     position: LogPosition,
     pub(crate) term: u64,
     archive: Archive,
@@ -78,8 +80,8 @@ pub(crate) struct Controllers {
 }
 
 impl Controllers {
-    pub(crate) fn new(initial_worker_count: u32) -> Self {
-        Self { initial_worker_count, ..Self::default() }
+    pub(crate) fn new(initial_worker_count: u32, initial_standby_count: u32) -> Self {
+        Self { initial_worker_count, initial_standby_count, ..Self::default() }
     }
 
     pub(crate) fn count_clients(&self) -> usize {
@@ -99,7 +101,7 @@ impl Controllers {
             format_version: 1,
             cluster_id: String::new(),
             admin_token_sha256: String::new(),
-            settings: Default::default(),
+            settings: Settings { standby_count: self.initial_standby_count, ..Settings::default() },
             nodes: (1..=self.initial_worker_count).map(create_node).collect(),
             path: Default::default(),
         }
@@ -115,6 +117,10 @@ impl ControlModel for Controllers {
 
     fn get_intent(&self) -> Intent {
         Intent::load(self.get_active(), &self.state.blobs)
+    }
+
+    fn get_roster(&self) -> Roster {
+        self.state.create_roster()
     }
 
     fn handle_message(cluster: &mut Cluster, controller: ControllerId, worker: WorkerId, message: WorkerMessage) {
@@ -221,7 +227,7 @@ impl Cluster {
                 let input = task.merge_results();
                 self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
             }
-            Output::FenceWorker { id, boot_id } => self.fence_worker(term, id, boot_id),
+            Output::ProbeProcess { id, boot_id } => self.probe_process(term, id, boot_id),
             Output::Response(id, result)
                 if matches!(*result, Err(ApiError { kind: ErrorKind::Busy, .. })) && self.is_injection(id) =>
             {
@@ -256,9 +262,8 @@ impl Cluster {
     }
 
     /// Workers with odd numbers share the controllers' machine, so their lock files can be inspected.
-    fn fence_worker(&mut self, term: u64, id: WorkerId, boot_id: u64) {
+    fn probe_process(&mut self, term: u64, id: WorkerId, boot_id: u64) {
         if id % 2 == 1 && !self.has_process(id) && self.get_disk(id).boot_id == boot_id {
-            self.get_disk(id).is_marked_stopped = true;
             let input = Input::Worker(id, WorkerMessage::Stopped { boot_id });
             self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
         }

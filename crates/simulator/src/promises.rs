@@ -32,15 +32,29 @@ pub(crate) struct History {
     /// The workers that may forward by an old version without a quorum: their disk was restored from a backup, or an
     /// operator declared them off.
     pub(crate) exempt_workers: BTreeSet<WorkerId>,
+    /// The workers whose disk was ever emptied.
+    pub(crate) emptied_workers: BTreeSet<WorkerId>,
     pub(crate) edits: EditHistory,
     pub(crate) is_injecting: bool,
+    /// The automatic replacements.
+    pub(crate) move_count: usize,
     request_count: u64,
 }
 
 impl Cluster {
     /// Starts a cluster and deploys version 1.
     pub(crate) fn deploy_first_version(seed: u64, policy: &Policy, network: &Network, worker_count: u32) -> Self {
-        let mut cluster = Self::start(seed, Controllers::new(worker_count), worker_count);
+        Self::deploy_with_standbys(seed, policy, network, (worker_count, 0))
+    }
+
+    /// As [`Self::deploy_first_version`]. The last `standby_count` of the workers get no routers.
+    pub(crate) fn deploy_with_standbys(
+        seed: u64,
+        policy: &Policy,
+        network: &Network,
+        (worker_count, standby_count): (u32, u32),
+    ) -> Self {
+        let mut cluster = Self::start(seed, Controllers::new(worker_count, standby_count), worker_count);
         cluster.elect_leader();
         cluster.start_rollout(policy, Some(network), 90.0);
         cluster.wait_for_clients();
@@ -106,11 +120,12 @@ impl Cluster {
         self.run_for(Duration::from_millis(100));
     }
 
-    /// P4: a commit and a deployment each follow the acknowledgment of every worker that is not stopped.
+    /// P4: a commit and a deployment each follow the acknowledgment of every host that is not stopped.
     pub(crate) fn check_transition(&mut self, previous: &State) {
         let state = self.leader.state.clone();
+        self.check_moves(previous);
         let Some(&Configuration { version, epoch, sources, .. }) = state.get_active() else { return };
-        let required = state.workers.iter().filter(|(_, record)| !record.is_stopped).map(|(&id, _)| id);
+        let required = state.fleet.hosts.values().map(|host| host.worker).filter(|id| !state.workers[id].is_stopped);
         if version != previous.get_committed_version() {
             assert!(version > previous.get_committed_version(), "P6: version {version} is out of order");
             self.leader.history.committed.insert(version, sources);
@@ -128,6 +143,19 @@ impl Cluster {
         }
     }
 
+    /// P4 and P7: a host confirms no version once it is replaced. A paused one looks at its clock before it answers.
+    fn check_moves(&mut self, previous: &State) {
+        for (shard, old) in &previous.fleet.hosts {
+            let is_moved = self.leader.state.fleet.hosts.get(shard).is_some_and(|new| new.generation != old.generation);
+            if is_moved && self.leader.state.workers.contains_key(&old.worker) {
+                self.leader.history.move_count += 1;
+                let is_confirmed =
+                    self.list_running().contains(&old.worker) && self.get_status(old.worker).is_version_confirmed;
+                assert!(!is_confirmed, "P4: worker {} holds a lease when its shard moves", old.worker);
+            }
+        }
+    }
+
     /// P4 and P5: workers forward only by committed versions, and by none older than the deployed one.
     pub(crate) fn check_active_versions(&mut self) {
         self.end_exemptions();
@@ -141,7 +169,7 @@ impl Cluster {
             {
                 let is_current = table.convergence.is_none() || table.version >= self.leader.state.deployed_version;
                 assert!(
-                    is_current || self.is_skipped_and_unconfirmed(id, table) || self.has_exempt_sponsor(id, table),
+                    is_current || self.is_skipped_and_unconfirmed(id, table) || self.has_exempt_peer(id, table),
                     "P4: worker {id} forwards by version {}",
                     table.version
                 );
@@ -171,35 +199,26 @@ impl Cluster {
         let was_skipped = |worker| {
             history.required_workers.range(table.version + 1..).all(|(_, required)| !required.contains(worker))
         };
-        let has_valid_source = if disk.snapshot.state.admitted_boot_id.is_some() {
-            disk.is_marked_stopped && was_skipped(&id)
-        } else {
-            self.stored_versions.iter().any(|(worker, version, _)| {
+        let has_valid_source = match history.emptied_workers.contains(&id) {
+            false => was_skipped(&id),
+            true => self.stored_versions.iter().any(|(worker, version, _)| {
                 *version == table.version && (was_skipped(worker) || history.exempt_workers.contains(worker))
-            })
+            }),
         };
         has_valid_source
             && disk.snapshot.state.get_active().is_some_and(|active| active.version == table.version)
-            && !status.has_quorum
             && !status.is_version_confirmed
     }
 
-    /// A worker with no quorum has the version of its sponsor. Returns true if its view has an exempt member.
-    fn has_exempt_sponsor(&self, id: WorkerId, table: &TableStatus) -> bool {
-        let tables = table.convergence.as_ref().and_then(|convergence| self.convergences.get(&convergence.view));
-        let placement = &self.intents[&(table.version, table.epoch)].placement;
-        let (mut members, mut stack) = (BTreeSet::from([id]), vec![id]);
-        while let Some(worker) = stack.pop() {
-            // A member that has not converged yet has not reported its peers.
-            let peers = match tables.and_then(|tables| tables.get(&worker)?.convergence.as_ref()) {
-                Some(convergence) => convergence.peers.clone(),
-                None => {
-                    placement.members.get(&worker).into_iter().flat_map(|member| member.neighbors.clone()).collect()
-                }
-            };
-            stack.extend(peers.into_iter().filter(|&peer| members.insert(peer)));
-        }
-        !self.get_status(id).has_quorum && !members.is_disjoint(&self.leader.history.exempt_workers)
+    /// A worker with no quorum may have its version and its lease from an exempt peer.
+    fn has_exempt_peer(&self, id: WorkerId, table: &TableStatus) -> bool {
+        let status = self.get_status(id);
+        let is_source = |peer: &WorkerId| self.stored_versions.contains(&(*peer, table.version, table.epoch));
+        !status.has_quorum
+            && status
+                .connected_peers
+                .iter()
+                .any(|peer| self.leader.history.exempt_workers.contains(peer) && is_source(peer))
     }
 
     /// P2, P3 and P5: with no further fault, each side reaches the oracle's routes, which then stay.

@@ -54,8 +54,8 @@ impl Intent {
     /// Solves the network in which only the routers of `members` are live.
     pub(crate) fn solve_component(
         &self,
-        members: &BTreeSet<WorkerId>,
-        is_connected: impl Fn(WorkerId, WorkerId) -> bool,
+        members: &BTreeSet<ShardId>,
+        is_connected: impl Fn(ShardId, ShardId) -> bool,
     ) -> Oracle {
         let (mut network, owners) = (self.network.clone(), &self.placement.owners);
         for (router, _) in (0..).zip(owners).filter(|(_, owner)| !members.contains(owner)) {
@@ -80,7 +80,7 @@ impl<L: ControlModel> Cluster<L> {
     #[track_caller]
     pub(crate) fn assert_serving(&mut self, workers: &[WorkerId]) {
         self.assert_components(workers, |cluster, _| {
-            (cluster.leader.get_active().clone(), cluster.leader.get_intent())
+            (cluster.leader.get_active().clone(), cluster.leader.get_intent(), cluster.leader.get_roster())
         });
     }
 
@@ -89,23 +89,32 @@ impl<L: ControlModel> Cluster<L> {
     pub(crate) fn assert_components(
         &mut self,
         workers: &[WorkerId],
-        get_expected: impl Fn(&Self, WorkerId) -> (Configuration, Intent),
+        get_expected: impl Fn(&Self, WorkerId) -> (Configuration, Intent, Roster),
     ) {
-        let cuts = self.cuts.clone();
-        let is_connected = |first, second| !cuts.contains(&(first, second)) && !cuts.contains(&(second, first));
-        let mut remaining: BTreeSet<_> = workers.iter().copied().collect();
+        let (cuts, mut remaining) = (self.cuts.clone(), BTreeSet::from_iter(workers.iter().copied()));
         while let Some(origin) = remaining.pop_first() {
-            let (active, intent) = get_expected(self, origin);
-            let (mut members, mut stack) = (BTreeSet::new(), vec![origin]);
-            while let Some(worker) = stack.pop() {
-                members.insert(worker);
-                let neighbors = intent.placement.members.get(&worker).into_iter().flat_map(|member| &member.neighbors);
-                stack.extend(neighbors.filter(|&&peer| is_connected(worker, peer) && remaining.remove(&peer)));
-            }
+            let (active, intent, roster) = get_expected(self, origin);
+            let shard_hosts =
+                BTreeMap::from_iter(workers.iter().filter_map(|&id| Some((roster.find_assignment(id)?.shard, id))));
+            let is_connected = |first, second| {
+                let [Some(&first), Some(&second)] = [first, second].map(|shard| shard_hosts.get(&shard)) else {
+                    return false;
+                };
+                !cuts.contains(&(first, second)) && !cuts.contains(&(second, first))
+            };
             let result = self.read_component(origin, Query::Audit);
-            if !intent.placement.members.contains_key(&origin) {
+            let shard = roster.find_assignment(origin).map(|assignment| assignment.shard);
+            let Some(shard) = shard.filter(|shard| intent.placement.members.contains_key(shard)) else {
                 assert_eq!(result, Err(ReadError::NotMember(origin)));
                 continue;
+            };
+            let (mut members, mut stack) = (BTreeSet::new(), vec![shard]);
+            while let Some(shard) = stack.pop() {
+                members.insert(shard);
+                let neighbors = intent.placement.members[&shard].neighbors.iter();
+                stack.extend(
+                    neighbors.filter(|&&peer| is_connected(shard, peer) && remaining.remove(&shard_hosts[&peer])),
+                );
             }
             assert!(result.is_ok(), "worker {origin}: {result:?}, {:?}", self.get_status(origin));
             let report = result.unwrap();
@@ -113,7 +122,7 @@ impl<L: ControlModel> Cluster<L> {
                 (report.version, report.epoch, &report.connectivity.members),
                 (active.version, active.epoch, &members),
                 "{:?}",
-                members.iter().map(|&member| self.get_status(member)).collect::<Vec<_>>()
+                members.iter().map(|&member| self.get_status(shard_hosts[&member])).collect::<Vec<_>>()
             );
             intent.solve_component(&members, is_connected).assert_totals(&report.audit.to_totals());
             intent.assert_report(&report, &Query::Audit);

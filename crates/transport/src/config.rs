@@ -36,7 +36,10 @@ pub struct ClusterConfig {
     pub path: PathBuf,
 }
 
-/// Timeouts and thread counts.
+/// A lease is a part of the replacement timeout, and must outlast several renewals.
+const MIN_REPLACEMENT_TIMEOUT_MS: u64 = 8000;
+
+/// Timeouts, and numbers of threads and standbys.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -44,12 +47,16 @@ pub struct Settings {
     pub heartbeat_interval_ms: u64,
     /// The silence after which a peer is unreachable.
     pub failure_timeout_ms: u64,
+    /// The silence after which the routers of a worker move to a standby. It must be equal on all controllers.
+    pub replacement_timeout_ms: u64,
     /// The shortest silence of the leader after which a controller starts an election.
     pub election_timeout_ms: u64,
     /// The limit for a TCP connection with its TLS handshake.
     pub connect_timeout_ms: u64,
     /// Compute threads of each node; by default one for each core.
     pub thread_count: Option<NonZeroUsize>,
+    /// The least number of workers of a new cluster that get no routers.
+    pub standby_count: u32,
 }
 
 impl Default for Settings {
@@ -57,9 +64,11 @@ impl Default for Settings {
         Self {
             heartbeat_interval_ms: 250,
             failure_timeout_ms: 4000,
+            replacement_timeout_ms: 20_000,
             election_timeout_ms: 1000,
             connect_timeout_ms: 5000,
             thread_count: None,
+            standby_count: 0,
         }
     }
 }
@@ -73,6 +82,11 @@ impl Settings {
     /// `failure_timeout_ms` as a duration.
     pub fn failure_timeout(&self) -> Duration {
         Duration::from_millis(self.failure_timeout_ms)
+    }
+
+    /// `replacement_timeout_ms` as a duration.
+    pub fn replacement_timeout(&self) -> Duration {
+        Duration::from_millis(self.replacement_timeout_ms)
     }
 
     /// `election_timeout_ms` as a duration.
@@ -95,6 +109,11 @@ impl Settings {
             failure_timeout_ms / 2 >= heartbeat_interval_ms,
             "failure_timeout_ms ({failure_timeout_ms}) must be at least twice heartbeat_interval_ms \
              ({heartbeat_interval_ms})"
+        );
+        ensure!(
+            self.replacement_timeout_ms >= MIN_REPLACEMENT_TIMEOUT_MS,
+            "replacement_timeout_ms ({}) must be at least {MIN_REPLACEMENT_TIMEOUT_MS}",
+            self.replacement_timeout_ms
         );
         Ok(())
     }

@@ -1,13 +1,10 @@
-//! A node's data directory: the lock that shows that the node runs, and the mark that shows that it was stopped.
+//! A node's data directory, and the lock that shows that the node runs.
 
-use crate::{
-    ClusterConfig, NodeId,
-    files::{PUBLIC_MODE, create_directory_durably, write_durably},
-};
+use crate::{ClusterConfig, NodeId, files::create_directory_durably};
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{File, TryLockError},
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -15,7 +12,6 @@ use std::{
 };
 
 const LOCK_FILE: &str = "node.lock";
-const STOPPED_MARK: &str = "stopped";
 /// The node holds the lock exclusively. Processes that inspect it hold it shared, for less than this.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -60,24 +56,6 @@ impl DataDirectory {
     pub fn boot_id(&self) -> BootId {
         self.boot_id
     }
-
-    /// Whether rollouts may have skipped this node, which must then register with a quorum before it answers.
-    pub fn is_marked_stopped(&self) -> bool {
-        self.path.join(STOPPED_MARK).try_exists().unwrap_or(true)
-    }
-
-    /// Writes the stopped mark durably. Call it before telling a controller of a shutdown.
-    pub fn mark_stopped(&self) -> anyhow::Result<()> {
-        write_stopped_mark(&self.path)
-    }
-
-    /// Removes the stopped mark, once the node has registered with a quorum.
-    pub fn clear_stopped_mark(&self) -> io::Result<()> {
-        match fs::remove_file(self.path.join(STOPPED_MARK)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.and_then(|()| File::open(&self.path)?.sync_all()),
-        }
-    }
 }
 
 /// Returns the pid of the node that holds the lock of the data directory `path`, if one does.
@@ -92,16 +70,11 @@ pub fn find_owner(path: &Path) -> Option<(String, NodeId)> {
     read_owner(&File::open(path.join(LOCK_FILE)).ok()?).map(|owner| (owner.cluster_id, owner.id))
 }
 
-/// Proves that process `boot_id` of a node on this machine has ended, and leaves the stopped mark in its data directory
-/// `path` while no successor can start. Returns false without that evidence: the directory is locked, missing (as
-/// on another machine), or was last used by another process.
-pub fn fence_stopped_node(path: &Path, boot_id: BootId) -> anyhow::Result<bool> {
-    let Ok(file) = File::open(path.join(LOCK_FILE)) else { return Ok(false) };
-    let has_ended = file.try_lock_shared().is_ok() && read_owner(&file).is_some_and(|owner| owner.boot_id == boot_id);
-    if has_ended {
-        write_stopped_mark(path)?;
-    }
-    Ok(has_ended)
+/// Returns true if process `boot_id` of the node whose data directory is `path` has ended. Returns false without that
+/// evidence: the directory is locked, missing (as on another machine), or was last used by another process.
+pub fn has_process_ended(path: &Path, boot_id: BootId) -> bool {
+    let Ok(file) = File::open(path.join(LOCK_FILE)) else { return false };
+    file.try_lock_shared().is_ok() && read_owner(&file).is_some_and(|owner| owner.boot_id == boot_id)
 }
 
 fn acquire_lock(path: &Path, owner: &Owner) -> anyhow::Result<File> {
@@ -128,8 +101,4 @@ fn acquire_lock(path: &Path, owner: &Owner) -> anyhow::Result<File> {
 
 fn read_owner(file: &File) -> Option<Owner> {
     toml::from_str(&io::read_to_string(file).ok()?).ok()
-}
-
-fn write_stopped_mark(path: &Path) -> anyhow::Result<()> {
-    write_durably(&path.join(STOPPED_MARK), "", PUBLIC_MODE)
 }

@@ -19,7 +19,7 @@ mod telemetry;
 pub use config::{CONFIG_FILE_NAME, ClusterConfig, NodeConfig, Settings};
 pub use connection::{Connection, FrameReceiver, FrameSender, Lane, MAX_FRAME_BYTES, decode_message, encode_message};
 pub use credentials::{Credentials, generate_token, hash_token};
-pub use data_directory::{BootId, DataDirectory, fence_stopped_node, find_owner, find_running_pid};
+pub use data_directory::{BootId, DataDirectory, find_owner, find_running_pid, has_process_ended};
 pub use database::{
     IncompatibleDatabase, begin_durable_write, has_database_content, load_database, open_verified_database,
 };

@@ -165,25 +165,22 @@ fn api_is_encrypted_unless_on_loopback() {
 }
 
 #[test]
-fn only_an_ended_process_is_fenced() {
+fn the_lock_file_shows_whether_a_process_has_ended() {
     let (directory, config) = create_test_cluster();
     let path = directory.path().join("data");
-    assert!(!fence_stopped_node(&path, 0).unwrap());
+    assert!(!has_process_ended(&path, 0));
     let first = DataDirectory::lock(&path, &config, WORKER).unwrap();
     let boot_id = first.boot_id();
     assert_eq!(find_running_pid(&path), Some(std::process::id()));
-    assert!(!fence_stopped_node(&path, boot_id).unwrap());
-    assert!(!first.is_marked_stopped());
+    assert!(!has_process_ended(&path, boot_id));
 
     drop(first);
     assert_eq!(find_running_pid(&path), None);
-    assert!(!fence_stopped_node(&path, boot_id ^ 1).unwrap());
-    assert!(fence_stopped_node(&path, boot_id).unwrap());
+    assert!(!has_process_ended(&path, boot_id ^ 1));
+    assert!(has_process_ended(&path, boot_id));
 
     let error = DataDirectory::lock(&path, &config, NodeId::worker(2)).unwrap_err();
     assert!(format!("{error:#}").contains("belongs to worker-1"), "{error:#}");
-    let second = DataDirectory::lock(&path, &config, WORKER).unwrap();
-    assert!(second.is_marked_stopped());
-    second.clear_stopped_mark().unwrap();
-    assert!(!second.is_marked_stopped());
+    drop(DataDirectory::lock(&path, &config, WORKER).unwrap());
+    assert!(!has_process_ended(&path, boot_id), "another process has used the directory since");
 }

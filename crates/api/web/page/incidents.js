@@ -8,6 +8,31 @@ import { formatUtilization } from "./traffic.js";
 /** @param {Status} status */
 export const hasWorkers = ({ nodes }) => nodes.some((node) => node.role === "worker" && node.state === "up");
 
+/** The banner names at most this many workers. */
+const MAX_NAMED_COUNT = 10;
+
+/** @type {(fleet: Fleet) => (Incident | false | "" | null)[]} */
+const listFleetIncidents = (fleet) => {
+  const faults = fleet.faulty_workers.slice(0, MAX_NAMED_COUNT).map(({ id, fault, is_host, successor }) => {
+    const replacement = fleet.replacements.findLast(({ worker }) => worker === id);
+    if (successor) return `${id} is ${fault}, and ${successor} is taking over.`;
+    if (is_host) return `${id} is ${fault}.`;
+    return `${id} is ${fault}, and ${replacement ? `${replacement.successor} has replaced it` : "has no routers"}.`;
+  });
+  const omittedCount = fleet.faulty_workers.length - faults.length;
+  if (omittedCount > 0) faults.push(`${formatCount(omittedCount)} more workers are faulty.`);
+  if (faults.length === 0) return [];
+  const standbys = `${fleet.available_standby_count} of ${fleet.standby_count} standbys are available.`;
+  return [
+    [
+      "warning",
+      `faulty workers: ${formatCount(fleet.faulty_workers.length)}`,
+      [...faults, fleet.is_partitioned ? "So many are silent that none is replaced." : standbys].join(" "),
+    ],
+    fleet.rollout_blocker && ["error", "rollouts blocked", `Rollouts are blocked: ${fleet.rollout_blocker}.`],
+  ];
+};
+
 /** @type {(status: Status, overloads: LinkLoad[]) => Incident[]} */
 const listIncidents = (status, overloads) => {
   const { workers, routers, links, partitions } = status.outage;
@@ -33,6 +58,7 @@ const listIncidents = (status, overloads) => {
       "split",
       `The network is split: ${partitions.map((side) => side.join(", ")).join(" | ")}.`,
     ],
+    ...(status.fleet ? listFleetIncidents(status.fleet) : []),
     busiest && [
       "warning",
       `overloaded links: ${formatCount(overloads.length)}`,

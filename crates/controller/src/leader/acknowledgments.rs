@@ -3,17 +3,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use metaroute_protocol::{Configuration, NodeState, TableStatus, Totals, WorkerId, WorkerStatus, merge_tables};
+use metaroute_protocol::{
+    Configuration, NodeState, ShardId, TableStatus, Totals, WorkerId, WorkerStatus, merge_tables,
+};
 use metaroute_transport::NodeId;
 
 /// The most workers that one message names.
 const MAX_NAMED_COUNT: usize = 5;
 
-/// A member as the leader sees it.
-pub(super) struct WorkerView<'a> {
+/// The host of a shard as the leader sees it. No other worker takes part in a rollout.
+pub(super) struct HostView<'a> {
+    pub(super) shard: ShardId,
     pub(super) id: WorkerId,
     pub(super) state: NodeState,
+    /// `None` if the last one is of another generation.
     pub(super) status: Option<&'a WorkerStatus>,
+    pub(super) successor: Option<WorkerId>,
 }
 
 /// Why a step of a rollout cannot end yet.
@@ -40,13 +45,17 @@ fn require_none(
 }
 
 /// Requires that some worker is up, and that every other one is up or stopped.
-pub(super) fn check_health(workers: &[WorkerView]) -> Result<(), WaitReason> {
+pub(super) fn check_health(workers: &[HostView]) -> Result<(), WaitReason> {
     let list_workers = |state| workers.iter().filter(move |worker| worker.state == state).map(|worker| worker.id);
-    require_none(list_workers(NodeState::Unreachable), |names| {
+    let unreachable = || workers.iter().filter(|worker| worker.state == NodeState::Unreachable);
+    require_none(unreachable().filter(|worker| worker.successor.is_none()).map(|worker| worker.id), |names| {
         format!(
             "cannot reach {names}: wait for the partition to heal, or run `cluster mark-stopped ID` if the machine is \
              off, or `cluster evict ID` if it is permanently lost"
         )
+    })?;
+    require_none(list_workers(NodeState::Unreachable), |names| {
+        format!("cannot reach {names}: a standby is taking over")
     })?;
     if let Some((id, error)) = workers
         .iter()
@@ -56,22 +65,26 @@ pub(super) fn check_health(workers: &[WorkerView]) -> Result<(), WaitReason> {
         require_none([id].into_iter(), |name| format!("{name} reports: {error}"))?;
     }
     require_none(list_workers(NodeState::Recovering), |names| format!("the recovery of {names} has not finished"))?;
-    if list_workers(NodeState::Up).next().is_none() {
-        return Err(WaitReason { message: "every worker is stopped".to_owned(), workers: Vec::new() });
+    if !workers.is_empty() && list_workers(NodeState::Up).next().is_none() {
+        return Err(WaitReason {
+            message: "every worker that hosts routers is stopped".to_owned(),
+            workers: Vec::new(),
+        });
     }
     Ok(())
 }
 
 /// Fails if a table that `get_table` selects has converged without a link between two workers that are not stopped.
 pub(super) fn check_connections(
-    workers: &[WorkerView],
+    workers: &[HostView],
     get_table: fn(&WorkerStatus) -> Option<&TableStatus>,
 ) -> Result<(), WaitReason> {
     let required = || workers.iter().filter(|worker| worker.state != NodeState::Stopped);
-    let required_ids = BTreeSet::from_iter(required().map(|worker| worker.id));
+    let required_shards = BTreeSet::from_iter(required().map(|worker| worker.shard));
     let partitioned = required().filter(|worker| {
         let convergence = worker.status.and_then(get_table).and_then(|table| table.convergence.as_ref());
-        convergence.is_some_and(|convergence| convergence.missing_peers.iter().any(|peer| required_ids.contains(peer)))
+        convergence
+            .is_some_and(|convergence| convergence.missing_peers.iter().any(|peer| required_shards.contains(peer)))
     });
     require_none(partitioned.map(|worker| worker.id), |names| format!("a partition separates {names}"))
 }
@@ -79,7 +92,7 @@ pub(super) fn check_connections(
 /// Returns the totals of the running network, if every worker that is not stopped has converged `configuration` in the
 /// table that `get_table` selects, and no link between two such workers is down.
 pub(super) fn collect_acknowledgments(
-    workers: &[WorkerView],
+    workers: &[HostView],
     configuration: &Configuration,
     get_table: fn(&WorkerStatus) -> Option<&TableStatus>,
 ) -> Result<Totals, WaitReason> {
@@ -87,13 +100,13 @@ pub(super) fn collect_acknowledgments(
     let &Configuration { version, epoch, .. } = configuration;
     let required = || workers.iter().filter(|worker| worker.state != NodeState::Stopped);
     let tables: BTreeMap<_, _> = required()
-        .filter_map(|worker| Some((worker.id, get_table(worker.status?)?)))
+        .filter_map(|worker| Some((worker.shard, get_table(worker.status?)?)))
         .filter(|(_, table)| (table.version, table.epoch) == (version, epoch) && table.convergence.is_some())
         .collect();
-    let pending = required().map(|worker| worker.id).filter(|id| !tables.contains_key(id));
+    let pending = required().filter(|worker| !tables.contains_key(&worker.shard)).map(|worker| worker.id);
     require_none(pending, |names| format!("version {version} lacks the acknowledgment of {names}"))?;
     check_connections(workers, get_table)?;
-    merge_tables(&tables, version, epoch).ok_or_else(|| WaitReason {
+    merge_tables(&tables, version, epoch).filter(|_| !tables.is_empty()).ok_or_else(|| WaitReason {
         message: "the workers do not agree on their connections".to_owned(),
         workers: Vec::new(),
     })

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use itertools::Itertools;
 use metaroute_analysis::PhaseReport;
 use metaroute_protocol::{
-    Configuration, Connectivity, ConvergenceCause, ConvergenceSample, Incarnation, NodeState, Totals, WorkerId,
+    Configuration, Connectivity, ConvergenceCause, ConvergenceSample, Incarnation, NodeState, ShardId, Totals,
     merge_tables,
 };
 
@@ -24,7 +23,7 @@ pub(super) struct Monitor {
     /// Of the last quiescent state that this leader observed.
     connectivity: Option<Connectivity>,
     /// What each process had counted in `configuration` by then.
-    route_change_counts: BTreeMap<WorkerId, (Incarnation, u64)>,
+    route_change_counts: BTreeMap<ShardId, (Incarnation, u64)>,
     disturbance_time: Option<Duration>,
     convergence_time: Duration,
 }
@@ -60,9 +59,9 @@ impl Monitor {
 impl Leader {
     pub(super) fn observe_convergence(&mut self) {
         let version = self.state.get_committed_version();
-        let serving = self.registry.list_serving(self.now, &self.state);
+        let serving = self.list_serving();
         let is_outage =
-            serving.is_empty() && self.list_workers().iter().all(|worker| worker.state != NodeState::Recovering);
+            serving.is_empty() && self.list_hosts().iter().all(|worker| worker.state != NodeState::Recovering);
         let tables: Option<BTreeMap<_, _>> = serving.into_iter().map(|(id, table)| Some((id, table?))).collect();
         self.monitor.totals = tables
             .filter(|tables| !tables.is_empty())
@@ -72,7 +71,7 @@ impl Leader {
                 self.rollouts.get_prepare_time(&self.state).or(self.monitor.disturbance_time);
         }
         match self.monitor.totals.clone().zip(self.published.state.get_active().cloned()) {
-            Some((totals, active)) if self.has_all_worker_statuses() => self.record_quiescence(&totals, active),
+            Some((totals, active)) if self.has_all_host_statuses() => self.record_quiescence(&totals, active),
             // Nothing converges while no worker runs.
             _ if is_outage => self.monitor.disturbance_time = None,
             _ => _ = self.monitor.disturbance_time.get_or_insert(self.now),
@@ -81,10 +80,9 @@ impl Leader {
 
     /// Passes the digest of the running network to the recheck, while it is quiescent and has every router.
     pub(super) fn observe_running_digest(&mut self) {
-        let is_running = |worker| self.state.workers.get(worker).is_some_and(|record| !record.is_stopped);
-        if let Some((active, intent)) = self.published.state.get_active().zip(self.published.intent.as_ref())
-            && intent.placement.owners.iter().dedup().all(is_running)
-            && let Ok(totals) = collect_acknowledgments(&self.list_workers(), active, |status| status.active.as_ref())
+        if let Some(active) = self.published.state.get_active()
+            && self.state.list_stopped_hosts().is_empty()
+            && let Ok(totals) = collect_acknowledgments(&self.list_hosts(), active, |status| status.active.as_ref())
         {
             self.scheduler.get_recheck().record_running_digest(self.now, (active.version, active.epoch), totals.digest);
         }
@@ -118,20 +116,22 @@ impl Leader {
         if self.monitor.configuration.as_ref() != Some(active) {
             self.monitor.route_change_counts.clear();
         }
-        let counts = self.registry.list_serving(self.now, &self.state).into_iter().filter_map(|(id, table)| {
-            let incarnation = self.registry.get_status(id)?.incarnation;
-            let count = table?.convergence.as_ref()?.totals.route_change_count;
-            let previous = self.monitor.route_change_counts.insert(id, (incarnation, count));
-            let previous = previous.filter(|&(other, _)| other == incarnation);
-            Some(count.saturating_sub(previous.map_or(0, |(_, count)| count)))
+        let counts = self.list_serving().into_iter().filter_map(|(shard, table)| {
+            let incarnation = self.registry.get_status(self.roster.get_worker(shard)?)?.incarnation;
+            Some((shard, incarnation, table?.convergence.as_ref()?.totals.route_change_count))
         });
-        counts.sum()
+        let increments = Vec::from_iter(counts).into_iter().map(|(shard, incarnation, count)| {
+            let previous = self.monitor.route_change_counts.insert(shard, (incarnation, count));
+            let previous = previous.filter(|&(other, _)| other == incarnation);
+            count.saturating_sub(previous.map_or(0, |(_, count)| count))
+        });
+        increments.sum()
     }
 
-    /// Returns the workers that host routes, among them those that only their peers reach.
+    /// Returns the shards that have routes, among them those that only their peers reach.
     pub(super) fn get_connectivity(&self) -> Connectivity {
         let mut connectivity = Connectivity::default();
-        for (id, table) in self.registry.list_serving(self.now, &self.state) {
+        for (id, table) in self.list_serving() {
             let convergence = table.and_then(|table| table.convergence.as_ref());
             connectivity.add_member(id, convergence.map_or(&[], |convergence| &convergence.missing_peers));
             connectivity.members.extend(convergence.iter().flat_map(|convergence| &convergence.peers));

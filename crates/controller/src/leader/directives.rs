@@ -1,6 +1,6 @@
 //! Tells workers the desired state, and serves the blobs that it names.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use metaroute_protocol::{
@@ -21,6 +21,16 @@ pub(super) struct Directives {
     next_broadcast_time: Duration,
     /// The workers that get a directive before the next broadcast.
     pub(super) recipients: BTreeSet<WorkerId>,
+    /// The workers without a quorum. Any entry may admit them.
+    pub(super) waiting_workers: BTreeSet<WorkerId>,
+    /// The small blobs that are new in `current`, until its broadcast.
+    inline_blobs: Vec<Blob>,
+}
+
+impl Directives {
+    pub(super) fn set_waiting(&mut self, worker: WorkerId, is_waiting: bool) {
+        _ = if is_waiting { self.waiting_workers.insert(worker) } else { self.waiting_workers.remove(&worker) };
+    }
 }
 
 impl Leader {
@@ -29,58 +39,65 @@ impl Leader {
         self.outputs.extend(chunk.map(|chunk| Output::Worker(worker, ControllerMessage::Chunk(chunk))));
     }
 
-    pub(super) fn send_directives(&mut self) {
+    /// Recomputes the desired state, and schedules its broadcast if it has changed or is due.
+    pub(super) fn update_directive(&mut self) {
         let (directive, blobs) = self.create_directive();
         let is_inline =
             |blob: &Blob| blob.id().length <= MAX_DIRECT_LENGTH && !self.directives.blobs.contains(blob.id());
-        let inline_blobs: Vec<_> = blobs.iter().filter(is_inline).collect();
-        let mut recipients = std::mem::take(&mut self.directives.recipients);
+        self.directives.inline_blobs = blobs.iter().filter(is_inline).collect();
         let is_due = self.now >= self.directives.next_broadcast_time;
-        let responsive = self.list_responsive_workers();
         // A worker must know its relays before a job arrives.
-        let needs_tree = self.scheduler.has_jobs() && responsive != self.directives.relay_tree;
+        let needs_tree = self.scheduler.has_jobs() && self.registry.list_responsive() != self.directives.relay_tree;
         if is_due || needs_tree || directive != self.directives.current {
-            self.directives.relay_tree.clone_from(&responsive);
-            recipients.extend(self.registry.list_ids());
+            self.directives.relay_tree = self.registry.list_responsive().to_vec();
+            self.directives.recipients.extend(self.registry.list_ids());
         }
         if is_due {
             self.directives.next_broadcast_time = self.now + STATUS_INTERVAL;
-            self.state.clone().workers.keys().for_each(|&id| self.fence_if_unreachable(id));
-        }
-        self.directives.sent_count += 1;
-        let stopped = self.state.workers.iter().filter(|(_, record)| record.is_stopped);
-        let stopped_workers = Vec::from_iter(stopped.map(|(&id, _)| id));
-        for worker in recipients {
-            let directive = Directive {
-                sequence: self.options.first_number + self.directives.sent_count,
-                admitted: self.registry.get_admitted(&self.state, worker),
-                confirmed: self.position,
-                stopped_workers: stopped_workers.clone(),
-                blobs: inline_blobs.clone(),
-                relays: list_relays(&responsive, worker, |id| self.state.workers[&id].address.clone()),
-                last_job_id: self.scheduler.get_last_job_id(),
-                ..directive.clone()
-            };
-            self.outputs.push(Output::Worker(worker, ControllerMessage::Directive(Box::new(directive))));
+            self.state.clone().workers.keys().for_each(|&id| self.probe_if_unreachable(id));
         }
         (self.directives.current, self.directives.blobs) = (directive, blobs);
     }
 
-    pub(super) fn list_responsive_workers(&self) -> Vec<WorkerId> {
-        self.state.workers.keys().copied().filter(|&id| self.registry.is_responsive(self.now, id)).collect()
+    pub(super) fn send_directives(&mut self) {
+        if self.directives.recipients.is_empty() {
+            return;
+        }
+        self.directives.sent_count += 1;
+        let inline_blobs = std::mem::take(&mut self.directives.inline_blobs);
+        let shards = BTreeMap::from_iter(self.roster.hosts.iter().map(|(&shard, host)| (host.worker, shard)));
+        for worker in std::mem::take(&mut self.directives.recipients) {
+            let roster_position = self.registry.get_status(worker).and_then(|status| status.roster_position);
+            let needs_roster = !shards.is_empty() && roster_position < Some(self.roster.position);
+            let admitted = self.registry.get_admitted(&self.state, worker);
+            let directive = Directive {
+                sequence: self.options.first_number + self.directives.sent_count,
+                admitted,
+                lease: admitted.and(shards.get(&worker)).and_then(|&shard| self.grant_lease(shard)),
+                roster: needs_roster.then(|| self.roster.clone()),
+                confirmed: self.position,
+                blobs: inline_blobs.clone(),
+                relays: list_relays(self.registry.list_responsive(), worker, |id| {
+                    self.state.workers[&id].address.clone()
+                }),
+                last_job_id: self.scheduler.get_last_job_id(),
+                ..self.directives.current.clone()
+            };
+            self.outputs.push(Output::Worker(worker, ControllerMessage::Directive(Box::new(directive))));
+        }
     }
 
     /// Asks for evidence that the registered process of an unreachable worker has ended.
-    pub(super) fn fence_if_unreachable(&mut self, id: WorkerId) {
+    pub(super) fn probe_if_unreachable(&mut self, id: WorkerId) {
         if let Some(boot_id) = self.state.workers.get(&id).and_then(|record| record.boot_id)
             && self.registry.get_node_state(self.now, &self.state, id) == NodeState::Unreachable
         {
-            self.outputs.push(Output::FenceWorker { id, boot_id });
+            self.outputs.push(Output::ProbeProcess { id, boot_id });
         }
     }
 
     fn create_directive(&self) -> (Directive, BlobStore) {
-        let proposal = self.rollouts.get_proposal(&self.state);
+        let proposal = self.rollouts.get_proposal(&self.state).filter(|proposal| proposal.has_hosts(&self.state));
         let (published, tokens) = (&self.published.state, Blob::encode(&self.state.tokens));
         let directive = Directive {
             patches: proposal.map(|proposal| proposal.patches.clone()).unwrap_or_default(),
@@ -88,6 +105,7 @@ impl Leader {
             manifest: published.manifest.clone(),
             proposal: proposal.map(|proposal| proposal.configuration.clone()),
             deployed_version: self.state.deployed_version,
+            stopped_hosts: self.state.list_stopped_hosts(),
             tokens: Some(tokens.id()),
             rebuild_id: self.scheduler.get_running_mismatch().map(|mismatch| mismatch.rebuild_time.as_nanos() as u64),
             ..Directive::default()

@@ -6,7 +6,6 @@ use metaroute_analysis::PhaseReport;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{Event, Network};
 use metaroute_protocol::{Blob, InjectReport, InjectRequest};
-use metaroute_transport::NodeId;
 
 use super::acknowledgments::{check_connections, check_health};
 use super::event_validation::{check_model, compile_policies, has_attributes};
@@ -59,7 +58,7 @@ impl Leader {
         if !self.rollouts.is_repeating(&self.state) || self.scheduler.get_running_mismatch().is_some() {
             return false;
         }
-        let workers = self.list_workers();
+        let workers = self.list_hosts();
         check_health(&workers).is_ok() && check_connections(&workers, |status| status.active.as_ref()).is_ok()
     }
 
@@ -123,20 +122,23 @@ impl Leader {
 
     fn report_injection(&self, waits: bool, epoch: u64, has_expired: bool) -> WriteAction {
         let phase = self.get_converged_phase(epoch);
-        if !has_expired && (!self.has_all_worker_statuses() || (waits && phase.is_none())) {
+        if !has_expired && (!self.has_all_host_statuses() || (waits && phase.is_none())) {
             return WriteAction::Wait;
         }
-        let serving = self.registry.list_serving(self.now, &self.state);
+        let serving = self.list_serving();
         let can_apply =
-            |id| serving.get(id).is_some_and(|table| !waits || table.is_some_and(|table| table.epoch >= epoch));
+            |shard| serving.get(&shard).is_some_and(|table| !waits || table.is_some_and(|table| table.epoch >= epoch));
         let members = self.get_connectivity().members;
-        let running = self.state.workers.iter().filter(|(id, record)| !record.is_stopped || members.contains(id));
-        let pending = running.filter(|(id, _)| !can_apply(*id));
+        let stopped = self.state.list_stopped_hosts();
+        let is_running = |shard| {
+            members.contains(&shard) || self.roster.get_worker(shard).is_some_and(|id| !stopped.contains_key(&id))
+        };
+        let pending = Vec::from_iter(self.list_shards().filter(|&shard| is_running(shard) && !can_apply(shard)));
         let unconverged = PhaseReport { version: self.state.get_committed_version(), ..PhaseReport::default() };
         WriteAction::Respond(Response::Injection(InjectReport {
             epoch,
             phase: waits.then(|| phase.unwrap_or(unconverged)),
-            pending_workers: pending.map(|(&id, _)| NodeId::worker(id)).collect(),
+            pending_workers: self.roster.list_nodes(&pending),
         }))
     }
 }

@@ -1,6 +1,6 @@
 //! The intended network, and the jobs and verdicts that are based on it.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use metaroute_analysis::{
@@ -10,7 +10,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{Event, EventScript, Network};
 use metaroute_policy::Sources;
 use metaroute_protocol::{
-    Blob, BlobId, BlobStore, EncodedJob, NetworkCache, NetworkReference, Placement, Topology, Verdict, WorkerId,
+    Blob, BlobId, BlobStore, EncodedJob, NetworkCache, NetworkReference, Placement, ShardId, Topology, Verdict,
 };
 
 use crate::state::State;
@@ -25,6 +25,8 @@ pub struct Intent {
     pub(super) epoch: u64,
     pub(super) assertions: String,
     pub(super) placement: Placement,
+    /// The hosts and the standbys.
+    pub(super) worker_count: usize,
     pub(super) reference: NetworkReference,
     /// The committed network, if `network` is to replace it.
     pub(super) base_reference: Option<NetworkReference>,
@@ -64,6 +66,7 @@ impl Intent {
             epoch: state.epoch,
             assertions: state.assertions.clone(),
             placement: state.blobs.decode(active.placement)?,
+            worker_count: state.workers.len(),
             reference: active.network.clone(),
             base_reference: None,
             base_network: None,
@@ -75,12 +78,12 @@ impl Intent {
     }
 
     /// Builds the intent after a replacement of the inventory. Events in force stay if they still apply. No router moves
-    /// to one of `stopped_workers`.
+    /// to one of `stopped_shards`.
     pub(crate) fn replace_inventory(
         current: Option<&Self>,
         state: &State,
         inventory: Blob,
-        stopped_workers: &[WorkerId],
+        stopped_shards: &[ShardId],
     ) -> ApiResult<Self> {
         let mut network: Network = inventory.decode_shared().map_err(ApiError::internal)?;
         let events = current.map(|current| current.network.list_events_in_force()).unwrap_or_default();
@@ -98,10 +101,15 @@ impl Intent {
             assertions: state.assertions.clone(),
             placement: compute_placement(
                 &network,
-                &state.list_addresses(),
-                |id| !stopped_workers.contains(&id),
+                &state.fleet.list_candidate_shards(
+                    current.map(|current| &current.placement),
+                    state.workers.keys().copied(),
+                    state.workers.len(),
+                ),
+                |id| !stopped_shards.contains(&id),
                 current,
             ),
+            worker_count: state.workers.len(),
             reference: NetworkReference { inventory: blobs.insert(inventory), event_batches },
             base_reference: current.map(|current| current.reference.clone()),
             base_network: current.map(|current| current.network.clone()),
@@ -156,7 +164,7 @@ impl Intent {
             encoded_job.add_patch(base.inventory, self.reference.inventory, &mut blobs);
         }
         JobPlan {
-            slices: job.plan_slices(&self.network, self.placement.members.len() as u32),
+            slices: job.plan_slices(&self.network, self.worker_count as u32),
             encoded_job,
             blobs,
             job,
@@ -218,15 +226,15 @@ impl JobPlan {
     }
 }
 
-/// Places the routers of `network`. A router keeps the worker that hosts the router of the same name in `current`.
+/// Places the routers of `network`. A router keeps the shard of the router of the same name in `current`.
 pub(super) fn compute_placement(
     network: &Network,
-    addresses: &BTreeMap<WorkerId, String>,
-    is_recipient: impl Fn(WorkerId) -> bool,
+    shards: &BTreeSet<ShardId>,
+    is_recipient: impl Fn(ShardId) -> bool,
     current: Option<&Intent>,
 ) -> Placement {
-    tracing::info!(router_count = network.router_count(), worker_count = addresses.len(), "placing routers");
-    Placement::compute_with_recipients(&Topology::from(network), addresses, is_recipient, |router| {
+    tracing::info!(router_count = network.router_count(), shard_count = shards.len(), "placing routers");
+    Placement::compute_with_recipients(&Topology::from(network), shards, is_recipient, |router| {
         Some(current?.placement.owners[current?.network.find_router(network.get_router_name(router))? as usize])
     })
 }

@@ -92,7 +92,7 @@ pub enum Output {
     /// May be dropped if the worker is not connected or does not read.
     Worker(WorkerId, ControllerMessage),
     /// Try to prove that this process has ended. On success, pass `WorkerMessage::Stopped` as if the worker sent it.
-    FenceWorker {
+    ProbeProcess {
         id: WorkerId,
         boot_id: u64,
     },

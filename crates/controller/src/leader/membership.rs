@@ -1,12 +1,13 @@
 //! Adding, evicting and marking workers.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Blob, NodeState, WorkerAction, WorkerId, WorkerRequest};
+use metaroute_protocol::{Blob, Host, NodeState, ShardId, WorkerAction, WorkerId, WorkerRequest};
 use metaroute_transport::{NodeId, Role};
 
 use super::Leader;
+use super::acknowledgments::check_health;
 use super::intent::compute_placement;
 use super::writes::WriteAction;
 use crate::state::Change;
@@ -15,13 +16,14 @@ impl Leader {
     /// Makes the workers of `cluster.toml` the members of a new cluster.
     pub(super) fn plan_initial_workers(&self) -> Vec<Change> {
         let nodes = self.options.config.get_nodes(Role::Worker).take_while(|_| self.state.workers.is_empty());
-        nodes
-            .map(|node| Change::AddWorker {
-                id: node.id.number,
-                address: node.address.clone(),
-                api_address: node.api_address.clone(),
-            })
-            .collect()
+        let mut changes = Vec::from_iter(nodes.map(|node| Change::AddWorker {
+            id: node.id.number,
+            address: node.address.clone(),
+            api_address: node.api_address.clone(),
+        }));
+        let standby_count = self.options.config.settings.standby_count;
+        changes.extend((!changes.is_empty() && standby_count > 0).then_some(Change::SetMinStandbyCount(standby_count)));
+        changes
     }
 
     pub(super) fn plan_worker_change(&self, request: &WorkerRequest, has_expired: bool) -> ApiResult<WriteAction> {
@@ -30,24 +32,20 @@ impl Leader {
         match (&request.action, self.state.workers.get(&id)) {
             (WorkerAction::Evict, _) if is_evicted => Ok(WriteAction::DONE),
             _ if is_evicted => Err(ApiError::bad_input(format!("{node} was evicted: a new worker needs a new ID"))),
-            (WorkerAction::Add { address, api_address }, Some(record))
+            (WorkerAction::Add { address, api_address, .. }, Some(record))
                 if (address, api_address) == (&record.address, &record.api_address) =>
             {
                 Ok(WriteAction::DONE)
             }
-            (WorkerAction::Add { address, api_address }, _) => {
-                self.plan_addition(node, address, api_address, has_expired)
+            (WorkerAction::Add { address, api_address, is_standby }, _) => {
+                self.plan_addition(node, (address, api_address), *is_standby, has_expired)
             }
             (_, None) => Err(ApiError::bad_input(format!("{node} is not in the cluster"))),
             (WorkerAction::Evict, _) if self.state.workers.len() == 1 => {
                 Err(ApiError::bad_input(format!("{node} is the last worker: add another first")))
             }
             (WorkerAction::Evict, _) if !has_expired && !self.has_all_worker_statuses() => Ok(WriteAction::Wait),
-            (WorkerAction::Evict, _) => {
-                let mut addresses = self.state.list_addresses();
-                addresses.remove(&id);
-                Ok(self.move_routers(self.plan_exclusion(id, Change::EvictWorker(id)), &addresses))
-            }
+            (WorkerAction::Evict, _) => Ok(WriteAction::Propose(self.plan_eviction(id))),
             (WorkerAction::MarkStopped, Some(record)) => {
                 match self.registry.get_node_state(self.now, &self.state, id) {
                     NodeState::Stopped => Ok(WriteAction::DONE),
@@ -66,7 +64,7 @@ impl Leader {
 
     /// Completes `change`, after which rollouts do not wait for member `id`. If its disk may have versions that a restore
     /// discarded, the numbers continue from the Unix time in seconds, which grows faster than they do.
-    fn plan_exclusion(&self, id: WorkerId, change: Change) -> Vec<Change> {
+    pub(super) fn plan_exclusion(&self, id: WorkerId, change: Change) -> Vec<Change> {
         let skip = self.state.workers[&id].has_unknown_versions().then(|| Change::SkipVersions {
             last_version: self.options.environment.get_timestamp().as_second().try_into().unwrap_or_default(),
         });
@@ -78,8 +76,8 @@ impl Leader {
     fn plan_addition(
         &self,
         node: NodeId,
-        address: &str,
-        api_address: &str,
+        (address, api_address): (&str, &str),
+        is_standby: bool,
         has_expired: bool,
     ) -> ApiResult<WriteAction> {
         let id = node.number;
@@ -93,20 +91,73 @@ impl Leader {
             }
             _ => return Ok(WriteAction::Wait),
         }
-        let mut addresses = self.state.list_addresses();
-        addresses.insert(id, address.to_owned());
         let boot_id = self.registry.get_status(id).map(|status| status.incarnation.boot_id);
         let addition = Change::AddWorker { id, address: address.to_owned(), api_address: api_address.to_owned() };
-        Ok(self.move_routers(vec![addition, Change::SetWorkerProcess { id, boot_id, is_stopped: false }], &addresses))
+        let mut changes = vec![addition, Change::SetWorkerProcess { id, boot_id, is_stopped: false }];
+        if self.state.workers.contains_key(&id) {
+            return Ok(WriteAction::Propose(changes));
+        }
+        let (fleet, worker_count) = (&self.state.fleet, self.state.workers.len() + 1);
+        if is_standby {
+            let standby_count = if fleet.hosts.is_empty() { 1 } else { (worker_count - fleet.hosts.len()) as u32 };
+            changes.push(Change::SetMinStandbyCount(standby_count.max(fleet.min_standby_count)));
+        } else if let Some(intent) = &self.intent {
+            let shards = fleet.list_candidate_shards(Some(&intent.placement), [id].into_iter(), worker_count);
+            let placement = compute_placement(
+                &intent.network,
+                &shards,
+                |shard| shard == id || self.is_shard_running(shard),
+                Some(intent),
+            );
+            if placement.members.contains_key(&id) {
+                changes.push(Change::SetHost { shard: id, host: Some(Host::new(id)) });
+                changes.extend(set_placement(Blob::encode(&placement)));
+                return Ok(WriteAction::Propose(changes));
+            }
+        }
+        // A host that does not learn of the first standby would not know that its lease can end.
+        match check_health(&self.list_hosts()) {
+            Err(reason) if !self.roster.has_standbys() && reason.workers.iter().any(|&id| self.is_unreachable(id)) => {
+                match has_expired {
+                    true => Err(ApiError::timeout(format!("the first standby needs every host: {}", reason.message))),
+                    false => Ok(WriteAction::Wait),
+                }
+            }
+            _ => Ok(WriteAction::Propose(changes)),
+        }
     }
 
-    /// Proposes `changes` together with the placement for `addresses`. Routers move only to running workers, if there are any.
-    fn move_routers(&self, mut changes: Vec<Change>, addresses: &BTreeMap<WorkerId, String>) -> WriteAction {
-        if let Some(intent) = &self.intent {
-            let is_running = |id| self.registry.get_node_state(self.now, &self.state, id) <= NodeState::Recovering;
-            let placement = Blob::encode(&compute_placement(&intent.network, addresses, is_running, Some(intent)));
-            changes.extend([Change::SetPlacement(placement.id()), Change::InsertBlob(placement)]);
+    /// Moves the shard of worker `id` to a standby, or else its routers to the other shards. They move only to running
+    /// workers, if there are any.
+    fn plan_eviction(&self, id: WorkerId) -> Vec<Change> {
+        let (mut changes, hosts) = (self.plan_exclusion(id, Change::EvictWorker(id)), &self.state.fleet.hosts);
+        let Some((intent, shard)) = self.intent.as_ref().zip(self.state.fleet.find_shard(id)) else { return changes };
+        let shards = BTreeSet::from_iter(intent.placement.members.keys().copied().filter(|&other| other != shard));
+        let other_worker =
+            || self.state.workers.keys().copied().find(|&other| other != id && !self.busy_workers.contains(&other));
+        let successor = (hosts[&shard].successor)
+            .or_else(|| self.list_available_standbys().first().copied())
+            .or_else(|| other_worker().filter(|_| shards.is_empty()));
+        if let Some(successor) = successor {
+            changes.push(Change::SetHost { shard, host: Some(hosts[&shard].move_to(successor)) });
+        } else if !shards.is_empty() {
+            let placement =
+                compute_placement(&intent.network, &shards, |shard| self.is_shard_running(shard), Some(intent));
+            changes.extend(set_placement(Blob::encode(&placement)));
         }
-        WriteAction::Propose(changes)
+        changes
     }
+
+    fn is_unreachable(&self, id: WorkerId) -> bool {
+        self.registry.get_node_state(self.now, &self.state, id) == NodeState::Unreachable
+    }
+
+    fn is_shard_running(&self, shard: ShardId) -> bool {
+        let state = self.roster.get_worker(shard).map(|id| self.registry.get_node_state(self.now, &self.state, id));
+        state.is_some_and(|state| state <= NodeState::Recovering)
+    }
+}
+
+fn set_placement(placement: Blob) -> [Change; 2] {
+    [Change::SetPlacement(placement.id()), Change::InsertBlob(placement)]
 }

@@ -14,6 +14,7 @@ mod membership;
 mod publication;
 mod reads;
 mod registry;
+mod replacement;
 mod rollouts;
 mod scheduler;
 mod status;
@@ -21,7 +22,7 @@ mod submission;
 mod tokens;
 mod writes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +31,7 @@ pub use interface::*;
 use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
-    Incarnation, LogPosition, NetworkCache, SILENCE_TIMEOUT, WorkerId, WorkerMessage, WorkerStatus,
+    LogPosition, NetworkCache, Roster, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus,
 };
 pub use reads::RunningState;
 pub use rollouts::{ResolveTask, Resolved};
@@ -44,7 +45,8 @@ use self::{
     directives::Directives,
     publication::Publication,
     reads::PendingRead,
-    registry::Registry,
+    registry::{Registry, StatusKind},
+    replacement::Replacements,
     rollouts::{Action, Context, RolloutQueue},
     writes::PendingWrite,
 };
@@ -56,13 +58,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The most jobs of one priority, and the most of those from one author.
 const MAX_JOB_COUNT: usize = 256;
 const MAX_AUTHOR_JOB_COUNT: usize = 64;
-
-/// What waits for a confirmation of the leadership.
-#[derive(Clone)]
-enum Unconfirmed {
-    Request(RequestId, Request),
-    Incarnation(WorkerId, Incarnation),
-}
 
 /// The leader of one term. Times are durations since any fixed instant of a monotonic clock.
 #[derive(Clone)]
@@ -78,10 +73,19 @@ pub struct Leader {
     published: Publication,
     networks: Arc<NetworkCache>,
     is_proposing: bool,
-    /// What waits for the next confirmation, and what for the outstanding one.
-    unconfirmed: Vec<Unconfirmed>,
-    confirming: Option<Vec<Unconfirmed>>,
+    /// False while only repeated statuses and messages about jobs have arrived since the last poll.
+    has_changes: bool,
+    /// The requests that wait for the next confirmation of the leadership, and those that wait for the outstanding one.
+    unconfirmed: Vec<(RequestId, Request)>,
+    confirming: Option<Vec<(RequestId, Request)>>,
+    /// When the leadership is confirmed at the latest, to admit workers and renew their leases.
+    next_confirmation_time: Duration,
     registry: Registry,
+    /// Of `state`.
+    roster: Arc<Roster>,
+    /// The hosts and their successors.
+    busy_workers: BTreeSet<WorkerId>,
+    replacements: Replacements,
     directives: Directives,
     scheduler: Scheduler,
     monitor: Monitor,
@@ -108,6 +112,11 @@ impl Leader {
             is_proposing: false,
             unconfirmed: Vec::new(),
             confirming: None,
+            has_changes: true,
+            next_confirmation_time: now + STATUS_INTERVAL,
+            roster: Arc::default(),
+            busy_workers: BTreeSet::new(),
+            replacements: Replacements::default(),
             registry: Registry::new(SILENCE_TIMEOUT.max(options.config.settings.failure_timeout())),
             directives: Directives::default(),
             scheduler: Scheduler::new(options.first_number),
@@ -131,9 +140,21 @@ impl Leader {
         self.next_tick_time.min(self.scheduler.poll_timeout())
     }
 
-    /// Records one input. Handle all pending inputs before polling, which costs time for each worker.
+    /// Records one input. Handle all pending inputs before polling, which may cost time for each host.
     pub fn handle_input(&mut self, now: Duration, input: Input) {
         self.now = self.now.max(now);
+        self.has_changes |= !matches!(
+            input,
+            Input::Applied(..)
+                | Input::Merged(_)
+                | Input::Worker(
+                    _,
+                    WorkerMessage::Status(_)
+                        | WorkerMessage::HeldJobs(_)
+                        | WorkerMessage::FetchChunk(_)
+                        | WorkerMessage::JobResult { .. }
+                )
+        );
         match input {
             Input::Applied(position, state) => self.handle_state(position, state),
             Input::Resolved(resolved) => self.rollouts.handle_resolution(resolved),
@@ -146,10 +167,10 @@ impl Leader {
             Input::Worker(id, message) => self.handle_worker_message(id, message),
             Input::WorkerDisconnected(id) => {
                 self.registry.handle_disconnection(id);
-                self.fence_if_unreachable(id);
+                self.probe_if_unreachable(id);
             }
             Input::WitnessesRequired => self.directives.recipients.extend(self.registry.list_ids()),
-            Input::Request(id, request) => self.unconfirmed.push(Unconfirmed::Request(id, request)),
+            Input::Request(id, request) => self.unconfirmed.push((id, request)),
             Input::CancelRequest(id) => self.cancel_request(id),
         }
     }
@@ -157,27 +178,44 @@ impl Leader {
     /// Takes every step that is possible now, and returns what the driver must do.
     pub fn poll_outputs(&mut self, now: Duration) -> Vec<Output> {
         self.now = self.now.max(now);
-        if self.confirming.is_none() && !self.unconfirmed.is_empty() {
+        let is_tick = self.now >= self.next_tick_time;
+        if is_tick {
+            self.next_tick_time = self.now + TICK_INTERVAL;
+            self.registry.expire_responsive(self.now);
+        }
+        if std::mem::take(&mut self.has_changes) || is_tick {
+            self.advance_state();
+        }
+        self.send_directives();
+        self.dispatch_slices(is_tick);
+        if is_tick {
+            self.send_progress();
+            self.observe_running_digest();
+        }
+        std::mem::take(&mut self.outputs)
+    }
+
+    fn advance_state(&mut self) {
+        if self.confirming.is_none() && (!self.unconfirmed.is_empty() || self.now >= self.next_confirmation_time) {
             self.confirming = Some(std::mem::take(&mut self.unconfirmed));
+            self.next_confirmation_time = self.now + STATUS_INTERVAL;
+            self.registry.start_confirmation();
             self.outputs.push(Output::ConfirmLeadership);
         }
         self.observe_convergence();
         self.store_mismatch();
         self.propose_changes(self.plan_initial_workers());
-        self.propose_changes(self.registry.plan_changes(&self.state));
+        let registrations = self.registry.plan_changes(&self.state);
+        self.propose_changes([registrations, self.plan_hosts()].concat());
+        self.propose_changes(self.plan_replacements());
         self.advance_rollouts();
+        // A new proposal may have new shards.
+        self.propose_changes(self.plan_hosts());
         self.advance_writes();
         self.advance_reads();
         self.publish_events();
         self.answer_status_requests();
-        self.send_directives();
-        self.dispatch_slices();
-        if self.now >= self.next_tick_time {
-            self.next_tick_time = self.now + TICK_INTERVAL;
-            self.send_progress();
-            self.observe_running_digest();
-        }
-        std::mem::take(&mut self.outputs)
+        self.update_directive();
     }
 
     fn handle_state(&mut self, position: LogPosition, state: Arc<State>) {
@@ -189,25 +227,25 @@ impl Leader {
             let intent = Intent::load(&state, &self.networks).expect("a leader validated every committed blob");
             self.intent = intent.map(Arc::new);
         }
-        (self.state, self.is_proposing) = (state, false);
-        self.scheduler.set_members(self.state.workers.keys().copied());
-        let is_waiting = |&id: &WorkerId| self.registry.get_status(id).is_some_and(|status| !status.has_quorum);
-        self.directives.recipients.extend(self.registry.list_ids().filter(is_waiting));
+        self.replacements.handle_state(self.now, &self.state, &state);
+        if state.fleet.position != self.roster.position || self.state.revision == 0 {
+            self.roster = Arc::new(state.create_roster());
+            self.busy_workers =
+                state.fleet.hosts.values().flat_map(|host| host.successor.into_iter().chain([host.worker])).collect();
+            self.registry.handle_members(self.now, &state);
+            self.scheduler.set_members(state.workers.keys().copied());
+            self.directives.recipients.extend(self.registry.list_ids());
+        }
+        (self.state, self.is_proposing, self.has_changes) = (state, false, true);
+        self.directives.recipients.extend(&self.directives.waiting_workers);
         self.publish_state(false);
     }
 
     fn handle_confirmation(&mut self) {
-        for item in self.confirming.take().into_iter().flatten() {
-            match item {
-                Unconfirmed::Incarnation(id, incarnation) => {
-                    self.registry.confirm_incarnation(id, incarnation);
-                    self.directives.recipients.insert(id);
-                }
-                Unconfirmed::Request(id, request) => {
-                    if let Some(result) = self.start_request(id, request).transpose() {
-                        self.send_response(id, result);
-                    }
-                }
+        self.directives.recipients.extend(self.registry.finish_confirmation());
+        for (id, request) in self.confirming.take().into_iter().flatten() {
+            if let Some(result) = self.start_request(id, request).transpose() {
+                self.send_response(id, result);
             }
         }
     }
@@ -237,7 +275,7 @@ impl Leader {
 
     fn cancel_request(&mut self, id: RequestId) {
         for items in self.confirming.iter_mut().chain([&mut self.unconfirmed]) {
-            items.retain(|item| !matches!(item, Unconfirmed::Request(other, _) if *other == id));
+            items.retain(|&(other, _)| other != id);
         }
         self.scheduler.cancel_job(self.now, &Owner::Request(id));
         self.reads.remove(&id);
@@ -262,14 +300,19 @@ impl Leader {
     }
 
     fn handle_status(&mut self, worker: WorkerId, status: WorkerStatus) {
-        let incarnation = status.incarnation;
-        let is_new = self.registry.get_status(worker).is_none_or(|previous| previous.incarnation != incarnation);
-        if !status.has_quorum && status.confirmed < self.position {
+        let has_quorum = status.has_quorum;
+        if !has_quorum && status.confirmed < self.position {
             self.directives.recipients.insert(worker);
         }
-        if self.registry.handle_status(self.now, &self.state, worker, status) {
-            self.registry.get_status(worker).inspect(|status| self.scheduler.handle_status(worker, status));
-            self.unconfirmed.extend(is_new.then_some(Unconfirmed::Incarnation(worker, incarnation)));
+        let kind = self.registry.handle_status(self.now, &self.state, worker, status);
+        if kind == StatusKind::Outdated {
+            return;
+        }
+        self.registry.get_status(worker).inspect(|status| self.scheduler.handle_status(worker, status));
+        self.directives.set_waiting(worker, !has_quorum);
+        self.has_changes |= kind != StatusKind::Repeated;
+        if kind == StatusKind::First {
+            self.next_confirmation_time = self.now;
         }
     }
 
@@ -285,7 +328,7 @@ impl Leader {
             state: &self.state,
             intent: self.intent.as_ref(),
             published: self.published.state.get_active(),
-            workers: &self.list_workers(),
+            workers: &self.list_hosts(),
             mismatch: self.scheduler.get_running_mismatch().map(|mismatch| &*mismatch.message),
             can_propose: !self.is_proposing,
         });
@@ -302,9 +345,9 @@ impl Leader {
         }
     }
 
-    fn dispatch_slices(&mut self) {
-        self.scheduler.set_responsive(&self.list_responsive_workers());
-        if let Some(intent) = self.intent.as_ref().filter(|_| self.now >= self.next_tick_time) {
+    fn dispatch_slices(&mut self, is_tick: bool) {
+        self.scheduler.set_responsive(self.registry.list_responsive());
+        if let Some(intent) = self.intent.as_ref().filter(|_| is_tick) {
             self.scheduler.start_background_jobs(self.now, intent, !self.state.rollouts.is_empty());
         }
         self.outputs.extend(self.scheduler.poll_outputs(self.now));
@@ -313,7 +356,10 @@ impl Leader {
     fn finish_job(&mut self, result: Option<(Owner, ApiResult<JobOutput>)>) {
         match result {
             Some((Owner::Request(id), output)) => self.send_response(id, output.map(Response::Job)),
-            Some((Owner::Rollout(request_id), output)) => self.rollouts.handle_dry_run(&request_id, output),
+            Some((Owner::Rollout(request_id), output)) => {
+                self.has_changes = true;
+                self.rollouts.handle_dry_run(&request_id, output)
+            }
             None => {}
         }
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_protocol::{Configuration, TableStatus, WorkerId};
+use metaroute_protocol::{Configuration, ShardId, TableStatus};
 
 use super::acknowledgments::collect_acknowledgments;
 use super::{Intent, Leader};
@@ -39,16 +39,20 @@ impl Leader {
         else {
             return;
         };
-        let is_finished = |(id, table): (WorkerId, Option<&TableStatus>)| {
+        let is_finished = |(shard, table): (ShardId, Option<&TableStatus>)| {
             let converged = table.filter(|table| table.convergence.is_some());
             converged.is_some_and(|table| table.version == published.version && table.epoch >= published.epoch)
-                || self.registry.get_status(id).is_some_and(|status| status.error.is_some())
+                || self
+                    .roster
+                    .get_worker(shard)
+                    .and_then(|id| self.registry.get_status(id))
+                    .is_some_and(|status| status.error.is_some())
         };
         let is_deploying = || {
             self.state.deployed_version < published.version
-                && collect_acknowledgments(&self.list_workers(), published, |status| status.active.as_ref()).is_ok()
+                && collect_acknowledgments(&self.list_hosts(), published, |status| status.active.as_ref()).is_ok()
         };
-        if !self.registry.list_serving(self.now, &self.state).into_iter().all(is_finished) || is_deploying() {
+        if !self.list_serving().into_iter().all(is_finished) || is_deploying() {
             return;
         }
         let has_reads = self.reads.values().any(|read| read.min_epoch <= published.epoch);

@@ -7,7 +7,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Event;
 use metaroute_protocol::{
     Blob, ControllerMessage, LocalReport, NodeState, Outage, Query, RETURN_TIMEOUT, ReadError, ReadId, ReadRequest,
-    TableStatus, ViewReport, WorkerId,
+    Roster, ShardId, TableStatus, ViewReport, WorkerId,
 };
 
 use super::{Intent, Leader, Output, Response};
@@ -23,9 +23,9 @@ pub struct RunningState {
 }
 
 impl RunningState {
-    fn new(report: ViewReport, intent: Arc<Intent>) -> Self {
+    fn new(report: ViewReport, intent: Arc<Intent>, roster: Arc<Roster>) -> Self {
         let (network, placement) = (intent.network.clone(), Arc::new(intent.placement.clone()));
-        Self { local: LocalReport { report, network, placement }, intent }
+        Self { local: LocalReport { report, network, placement, roster }, intent }
     }
 
     /// Returns the intent without the routers and links that this state lacks. A network has one stable state, so a
@@ -57,7 +57,7 @@ pub(super) struct PendingRead {
     /// The components that have answered.
     report: Option<ViewReport>,
     /// The outstanding request, and when to repeat it.
-    request: Option<(WorkerId, ReadId, Duration)>,
+    request: Option<((ShardId, WorkerId), ReadId, Duration)>,
     error: Option<ReadError>,
 }
 
@@ -82,7 +82,10 @@ impl Leader {
         else {
             return;
         };
+        let is_replaced =
+            read.request.is_some_and(|((shard, worker), ..)| self.roster.get_worker(shard) != Some(worker));
         match result {
+            _ if is_replaced => {}
             Ok(component) => {
                 read.request = None;
                 // Components that overlap, or differ in configuration, existed at different times.
@@ -96,7 +99,7 @@ impl Leader {
                 }
             }
             Err(ReadError::Recovering | ReadError::NotMember(_) | ReadError::NotConverged { .. }) => {
-                read.request = read.request.map(|(worker, ..)| (worker, id, self.next_tick_time));
+                read.request = read.request.map(|(host, ..)| (host, id, self.next_tick_time));
             }
             Err(error) => read.error = Some(error),
         }
@@ -114,21 +117,17 @@ impl Leader {
     fn advance_read(&mut self, read: &mut PendingRead) -> ApiResult<Option<Result<RunningState, ReadError>>> {
         let intent = self.published.intent.clone().map_or_else(|| self.get_intent(), Ok)?;
         let (version, epoch) = (intent.version, intent.epoch);
-        let mut serving = self.registry.list_serving(self.now, &self.state);
+        let mut serving = self.registry.list_serving(self.now, &self.state, self.list_shards());
         let has_routes = |table: &Option<&TableStatus>| table.is_some_and(|table| table.has_routes);
         let is_overdue = self.now >= *read.start_time.get_or_insert(self.now) + RETURN_TIMEOUT;
         if is_overdue && read.query.accepts_previous_state() && serving.values().any(has_routes) {
             serving.retain(|_, table| has_routes(table));
         }
-        // Standby workers alone have no routes to report.
-        if !intent.placement.owners.iter().any(|owner| serving.contains_key(owner)) {
-            serving.clear();
-        }
-        let is_any_recovering = || self.list_workers().iter().any(|worker| worker.state == NodeState::Recovering);
-        if serving.is_empty() && self.has_all_worker_statuses() && (self.now >= read.deadline || !is_any_recovering()) {
+        let is_any_recovering = || self.list_hosts().iter().any(|worker| worker.state == NodeState::Recovering);
+        if serving.is_empty() && self.has_all_host_statuses() && (self.now >= read.deadline || !is_any_recovering()) {
             let intent = self.get_intent()?;
             let report = ViewReport { version, epoch: intent.epoch, ..ViewReport::default() };
-            return Ok(Some(Ok(RunningState::new(report, intent))));
+            return Ok(Some(Ok(RunningState::new(report, intent, self.roster.clone()))));
         }
         if read.error.is_some() || self.now >= read.deadline {
             return Ok(Some(Err(read.error.take().unwrap_or(ReadError::NotConverged { version }))));
@@ -139,8 +138,8 @@ impl Leader {
         if read.intents.last().is_none_or(|last| !Arc::ptr_eq(last, &intent)) {
             read.intents.push(intent);
         }
-        if let Some((worker, _, retry_time)) = read.request {
-            if serving.contains_key(&worker) && self.now < retry_time {
+        if let Some(((shard, worker), _, retry_time)) = read.request {
+            if serving.contains_key(&shard) && self.roster.get_worker(shard) == Some(worker) && self.now < retry_time {
                 return Ok(None);
             }
             (read.request, read.report) = (None, None);
@@ -150,10 +149,10 @@ impl Leader {
             return Ok(None);
         }
         let is_covered =
-            |worker: &WorkerId| read.report.as_ref().is_some_and(|report| report.connectivity.members.contains(worker));
+            |shard: ShardId| read.report.as_ref().is_some_and(|report| report.connectivity.members.contains(&shard));
         let uncovered =
-            serving.keys().filter(|worker| !is_covered(worker)).min_by_key(|worker| !has_routes(&serving[worker]));
-        if uncovered.is_none() && !self.has_all_worker_statuses() && !self.state.workers.keys().all(is_covered) {
+            serving.keys().filter(|&&shard| !is_covered(shard)).min_by_key(|shard| !has_routes(&serving[shard]));
+        if uncovered.is_none() && !self.has_all_host_statuses() && !self.list_shards().all(is_covered) {
             return Ok(None);
         }
         // A report of all workers stands even if they have moved on. One of some cannot be completed then.
@@ -163,12 +162,13 @@ impl Leader {
             && let Some(intent) =
                 read.intents.iter().rfind(|intent| (intent.version, intent.epoch) == (report.version, report.epoch))
         {
-            return Ok(Some(Ok(RunningState::new(report, intent.clone()))));
+            return Ok(Some(Ok(RunningState::new(report, intent.clone(), self.roster.clone()))));
         }
-        let Some(&worker) = uncovered.or(serving.keys().next()) else { return Ok(None) };
+        let Some(&shard) = uncovered.or(serving.keys().next()) else { return Ok(None) };
+        let worker = self.state.fleet.hosts[&shard].worker;
         self.last_read_id += 1;
         let timeout = (read.deadline - self.now).min(self.registry.silence_timeout * RETRY_FACTOR);
-        read.request = Some((worker, self.last_read_id, self.now + timeout));
+        read.request = Some(((shard, worker), self.last_read_id, self.now + timeout));
         let request = ReadRequest { query: read.query.clone(), min_version: version, min_epoch: epoch, timeout };
         self.outputs.push(Output::Worker(worker, ControllerMessage::Read { id: self.last_read_id, request }));
         Ok(None)

@@ -2,37 +2,55 @@
 
 use std::collections::BTreeMap;
 
-use metaroute_protocol::{NodeState, NodeStatus, ProgressUpdate, RolloutStatus, Status, Totals};
+use metaroute_protocol::{
+    Assignment, Host, NodeState, NodeStatus, ProgressUpdate, RolloutStatus, ShardId, Status, TableStatus, Totals,
+    WorkerId,
+};
 use metaroute_transport::{NodeConfig, NodeId};
 
-use super::acknowledgments::WorkerView;
+use super::acknowledgments::HostView;
 use super::scheduler::Owner;
 use super::{Leader, Output, Response, Write};
 use crate::state::Rollout;
 
 impl Leader {
-    pub(super) fn list_workers(&self) -> Vec<WorkerView<'_>> {
-        let create_view = |&id| WorkerView {
-            id,
-            state: self.registry.get_node_state(self.now, &self.state, id),
-            status: self.registry.get_status(id),
+    pub(super) fn list_hosts(&self) -> Vec<HostView<'_>> {
+        let create_view = |(&shard, &Host { worker: id, generation, successor }): (&ShardId, &Host)| {
+            let is_current = |assignment| assignment == Assignment { shard, generation };
+            let status = self.registry.get_status(id).filter(|status| status.assignment.is_none_or(is_current));
+            HostView { shard, id, state: self.registry.get_node_state(self.now, &self.state, id), status, successor }
         };
-        self.state.workers.keys().map(create_view).collect()
+        self.state.fleet.hosts.iter().map(create_view).collect()
+    }
+
+    /// Lists the shards of the placement that workers were last given.
+    pub(super) fn list_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.published.intent.iter().flat_map(|intent| intent.placement.members.keys().copied())
+    }
+
+    /// Lists the active table of each shard whose host is reachable and has routes. It is `None` while it is being built.
+    pub(super) fn list_serving(&self) -> BTreeMap<ShardId, Option<&TableStatus>> {
+        self.registry.list_serving(self.now, &self.state, self.list_shards())
     }
 
     /// Returns false while the silence of a worker may only mean that this leader is new.
     pub(super) fn has_all_worker_statuses(&self) -> bool {
-        self.now >= self.start_time + self.registry.silence_timeout
-            || self
-                .state
-                .workers
-                .iter()
-                .all(|(&id, record)| record.is_stopped || self.registry.get_status(id).is_some())
+        self.has_statuses(self.state.workers.keys().copied().map(Some))
+    }
+
+    /// As [`Self::has_all_worker_statuses`], but no standby counts.
+    pub(super) fn has_all_host_statuses(&self) -> bool {
+        self.has_statuses(self.list_shards().map(|shard| self.roster.get_worker(shard)))
+    }
+
+    fn has_statuses(&self, mut workers: impl Iterator<Item = Option<WorkerId>>) -> bool {
+        let is_known = |id| self.state.workers[&id].is_stopped || self.registry.get_status(id).is_some();
+        self.now >= self.start_time + self.registry.silence_timeout || workers.all(|id| id.is_some_and(is_known))
     }
 
     /// A new leader first waits for the workers' statuses, so that it reports no healthy worker as unreachable.
     pub(super) fn answer_status_requests(&mut self) {
-        if !self.status_requests.is_empty() && self.has_all_worker_statuses() {
+        if !self.status_requests.is_empty() && self.has_all_worker_statuses() && self.has_all_host_statuses() {
             let status = self.get_status();
             for id in std::mem::take(&mut self.status_requests) {
                 self.send_response(id, Ok(Response::Status(status.clone())));
@@ -41,22 +59,23 @@ impl Leader {
     }
 
     fn get_status(&self) -> Status {
-        let mut nodes: BTreeMap<_, _> =
-            self.list_workers().iter().map(|worker| (worker.id, self.describe_worker(worker))).collect();
+        let mut nodes = BTreeMap::from_iter(self.state.workers.keys().map(|&id| (id, self.describe_worker(id))));
         if let Some(intent) = &self.intent {
-            for (router, &owner) in (0..).zip(&intent.placement.owners) {
-                nodes
-                    .entry(owner)
-                    .and_modify(|node| node.routers.push(intent.network.get_router_name(router).to_owned()));
+            for (router, &shard) in (0..).zip(&intent.placement.owners) {
+                if let Some(node) = self.roster.get_worker(shard).and_then(|worker| nodes.get_mut(&worker)) {
+                    node.routers.push(intent.network.get_router_name(router).to_owned());
+                }
             }
         }
         let connectivity = self.get_connectivity();
-        let outage =
-            self.intent.as_ref().map(|intent| connectivity.describe_outage(&intent.network, &intent.placement));
+        let outage = self
+            .intent
+            .as_ref()
+            .map(|intent| connectivity.describe_outage(&intent.network, &intent.placement, &self.roster));
         let (outage, is_quiescent) = (outage.unwrap_or_default(), self.get_converged_phase(self.state.epoch).is_some());
         // An unreachable worker may have lost only this leader.
-        let has_no_routes =
-            connectivity.members.is_empty() && nodes.values().all(|node| node.state != NodeState::Unreachable);
+        let has_no_routes = connectivity.members.is_empty()
+            && self.list_hosts().iter().all(|host| host.state != NodeState::Unreachable);
         let totals = self.monitor.totals.clone().or_else(|| has_no_routes.then(Totals::default));
         Status {
             assertions_hash: self.intent.as_ref().map(|intent| intent.hash_assertions()).unwrap_or_default(),
@@ -76,12 +95,14 @@ impl Leader {
             router_count: self.intent.as_ref().map_or(0, |intent| intent.network.router_count()),
             nodes: nodes.into_values().collect(),
             evicted_workers: self.state.evicted_workers.iter().copied().map(NodeId::worker).collect(),
+            fleet: Some(self.describe_fleet()),
             events: self.intent.as_ref().map(|intent| intent.format_events()).unwrap_or_default(),
             rollouts: self.state.rollouts.iter().map(|rollout| self.describe_rollout(rollout)).collect(),
         }
     }
 
-    fn describe_worker(&self, &WorkerView { id, state, status }: &WorkerView) -> NodeStatus {
+    fn describe_worker(&self, id: WorkerId) -> NodeStatus {
+        let (state, status) = (self.registry.get_node_state(self.now, &self.state, id), self.registry.get_status(id));
         // A worker that hosts routes is up, even before this leader has confirmed its incarnation.
         let is_serving = state == NodeState::Recovering && status.is_some_and(|status| !status.is_recovering);
         let state = if is_serving { NodeState::Up } else { state };
@@ -102,7 +123,10 @@ impl Leader {
             pid: status.map(|status| status.pid),
             api_url: (!node.api_address.is_empty()).then(|| node.get_api_url()),
             address: node.address,
-            version: running.and_then(|status| Some(status.active.as_ref()?.version)),
+            version: running.and_then(|status| match status.assignment {
+                None if !status.is_recovering => Some(status.committed_version).filter(|&version| version > 0),
+                _ => Some(status.active.as_ref()?.version),
+            }),
             error: running.and_then(|status| status.error.clone()).or_else(|| self.scheduler.get_mismatch(id)),
             ..NodeStatus::new(&self.options.config, node_id, state)
         }
@@ -143,7 +167,7 @@ impl Leader {
                 && let Some(rollout) = self.state.find_rollout(&submission.request.request_id)
             {
                 let RolloutStatus { stage, pending_workers, .. } = self.describe_rollout(rollout);
-                let total_count = if pending_workers.is_empty() { 0 } else { self.state.workers.len() };
+                let total_count = if pending_workers.is_empty() { 0 } else { self.state.fleet.hosts.len() };
                 let update = create_update(&stage, total_count.saturating_sub(pending_workers.len()), total_count);
                 self.outputs.push(Output::Progress(pending.id, update));
             }

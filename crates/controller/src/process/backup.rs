@@ -331,18 +331,19 @@ pub(super) fn add_later_workers(
         return Ok(());
     }
     let has_unknown_versions = state.workers.values().any(WorkerRecord::has_unknown_versions);
+    let new_ids = Vec::from_iter(workers.keys().copied());
     for (id, WorkerAddresses { address, api_address }) in workers {
         tracing::info!(worker = id, address, "keeping a worker that was added after the backup");
         let mut record = WorkerRecord { address, api_address, ..WorkerRecord::default() };
         record.reset_for_restore(has_unknown_versions);
         state.workers.insert(id, record);
     }
-    let addresses = state.list_addresses();
     let active = &mut state.manifest.as_mut().context("the restored state has no version")?.configuration;
     let network = NetworkCache::default().load_network(&active.network, &state.blobs)?;
     let previous: Placement = state.blobs.decode(active.placement)?;
     let get_previous_owner = |router: u32| previous.owners.get(router as usize).copied();
-    let placement = Placement::compute(&Topology::from(&network), &addresses, get_previous_owner);
+    let shards = state.fleet.list_candidate_shards(Some(&previous), new_ids.into_iter(), state.workers.len());
+    let placement = Placement::compute(&Topology::from(&network), &shards, get_previous_owner);
     active.placement = state.blobs.insert(Blob::encode(&placement));
     Ok(())
 }

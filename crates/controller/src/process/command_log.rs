@@ -1,7 +1,8 @@
 //! The log lines for the leader's decisions.
 
 use crate::state::{Change, Command, Rollout};
-use tracing::info;
+use metaroute_protocol::Replacement;
+use tracing::{debug, info, warn};
 
 /// Logs what the leader proposes, without bulky or secret values.
 pub(super) fn log_command(command: &Command) {
@@ -21,6 +22,11 @@ pub(super) fn log_command(command: &Command) {
             Change::SetWorkerProcess { id, is_stopped, .. } => {
                 info!(worker = id, is_stopped, "recording a worker's process")
             }
+            Change::SetHost { shard, host } => debug!(shard, ?host, "setting the host of a shard"),
+            Change::RecordReplacement(Replacement { worker, successor, fault, .. }) => {
+                warn!(%worker, %successor, %fault, "replacing a worker")
+            }
+            Change::SetMinStandbyCount(count) => info!(count, "setting the least number of standbys"),
             Change::CreateToken { identity, .. } => info!(identity.name, %identity.right, "creating a token"),
             Change::RevokeToken { name } => info!(name, "revoking a token"),
             Change::SkipVersions { last_version } => info!(last_version, "reserving the numbers of lost versions"),

@@ -191,9 +191,9 @@ impl Driver {
                 self.tasks.spawn_blocking(move || cancellation.run(|| task.resolve_edit(&controller)).ok());
             }
             Output::Merge(task) => _ = self.tasks.spawn_blocking(move || Some(task.merge_results())),
-            Output::FenceWorker { id, boot_id } => {
+            Output::ProbeProcess { id, boot_id } => {
                 let input = Input::Worker(id, WorkerMessage::Stopped { boot_id });
-                self.tasks.spawn_blocking(move || controller.fence_worker(id, boot_id).then_some(input));
+                self.tasks.spawn_blocking(move || controller.has_worker_ended(id, boot_id).then_some(input));
             }
             Output::Worker(worker, mut message) => {
                 if let ControllerMessage::Directive(directive) = &mut message {

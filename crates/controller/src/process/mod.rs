@@ -79,19 +79,25 @@ impl ReplicatedState for State {
         Counters { version: self.last_version, epoch: self.epoch, ..Counters::default() }
     }
 
-    /// Makes the manifest newer than any that a worker holds.
+    /// Makes the manifest and the roster newer than any that a worker holds.
     fn start_history(&mut self, counters: Counters) {
         (self.last_version, self.epoch) = (counters.version, counters.epoch);
+        self.fleet.position = counters.get_position();
         if let Some(manifest) = &mut self.manifest {
             (manifest.position, manifest.configuration.epoch) = (counters.get_position(), counters.epoch);
         }
     }
 
     fn is_client_write(command: &Command) -> bool {
-        !command
-            .changes
-            .iter()
-            .all(|change| matches!(change, Change::SetWorkerProcess { .. } | Change::SkipVersions { .. }))
+        !command.changes.iter().all(|change| {
+            matches!(
+                change,
+                Change::SetWorkerProcess { .. }
+                    | Change::SkipVersions { .. }
+                    | Change::SetHost { .. }
+                    | Change::RecordReplacement(_)
+            )
+        })
     }
 
     /// A later leader may have refused the rollout, and a refusal is final.

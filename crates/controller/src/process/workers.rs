@@ -10,7 +10,7 @@ use metaroute_consensus::{WorkerAddresses, WorkerSet};
 use metaroute_protocol::{
     ControllerMessage, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus, encode_value,
 };
-use metaroute_transport::{BootId, Connection, FrameReceiver, FrameSender, NodeId, fence_stopped_node};
+use metaroute_transport::{BootId, Connection, FrameReceiver, FrameSender, NodeId, has_process_ended};
 use std::{collections::BTreeMap, io, time::Instant};
 use tokio::sync::{mpsc, watch};
 
@@ -122,15 +122,12 @@ impl Controller {
     }
 
     /// Returns true on evidence that process `boot_id` of a worker on this machine has ended. It blocks on the disk.
-    pub(super) fn fence_worker(&self, worker: WorkerId, boot_id: u64) -> bool {
+    pub(super) fn has_worker_ended(&self, worker: WorkerId, boot_id: u64) -> bool {
         let node = self.config.get_node(NodeId::worker(worker)).ok();
         // A worker that is not in this process's configuration, or that systemd runs, has its directory beside ours.
         let path = node.and_then(|node| self.config.get_data_directory(node));
         let path = path.unwrap_or_else(|| self.data_directory.with_file_name(NodeId::worker(worker).to_string()));
-        fence_stopped_node(&path, boot_id).unwrap_or_else(|error| {
-            tracing::warn!(worker, "cannot mark the worker as stopped: {error:#}");
-            false
-        })
+        has_process_ended(&path, boot_id)
     }
 
     async fn receive_messages(

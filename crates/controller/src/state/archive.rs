@@ -30,7 +30,7 @@ pub fn format_version_key(version: u64) -> String {
     format!("version/{version:020}")
 }
 
-/// The archive key of the workers that were stopped when a new inventory was placed and `version` was reserved for it, in
+/// The archive key of the shards whose workers were stopped when a new inventory was placed and `version` was reserved for it, in
 /// JSON. There is no record if none was.
 pub fn format_stopped_workers_key(version: u64) -> String {
     format!("stopped-workers/{version:020}")

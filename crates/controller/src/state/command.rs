@@ -1,7 +1,8 @@
 //! The entries of the log, and how each changes the state.
 
 use metaroute_protocol::{
-    Blob, BlobId, Bytes, Configuration, Identity, LogPosition, Manifest, PatchReference, WorkerId,
+    Blob, BlobId, Bytes, Configuration, Host, Identity, LogPosition, Manifest, PatchReference, Replacement, ShardId,
+    WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +90,13 @@ pub enum Change {
         reference: PatchReference,
         patch: Blob,
     },
+    /// Changes neither the manifest nor the epoch, so dry runs and prepared versions stay valid.
+    SetHost {
+        shard: ShardId,
+        host: Option<Host>,
+    },
+    RecordReplacement(Replacement),
+    SetMinStandbyCount(u32),
 }
 
 /// A rollout of a batch, and the policy that its version number will name.
@@ -177,13 +185,22 @@ impl State {
             Change::AddWorker { id, address, api_address } => {
                 let record = self.workers.entry(id).or_default();
                 (record.address, record.api_address) = (address, api_address);
-                self.epoch += 1;
+                (self.epoch, self.fleet.position) = (self.epoch + 1, position);
             }
             Change::EvictWorker(id) => {
                 self.workers.remove(&id);
                 self.evicted_workers.insert(id);
-                self.epoch += 1;
+                self.fleet.hosts.retain(|_, host| host.worker != id);
+                self.fleet.hosts.values_mut().for_each(|host| _ = host.successor.take_if(|successor| *successor == id));
+                (self.epoch, self.fleet.position) = (self.epoch + 1, position);
             }
+            Change::SetHost { shard, host } => {
+                self.fleet.hosts.remove(&shard);
+                self.fleet.hosts.extend(host.map(|host| (shard, host)));
+                self.fleet.position = position;
+            }
+            Change::RecordReplacement(replacement) => self.fleet.record_replacement(replacement),
+            Change::SetMinStandbyCount(count) => self.fleet.min_standby_count = count,
             Change::SetPlacement(placement) => self.manifest.as_mut()?.configuration.placement = placement,
             Change::SetWorkerProcess { id, boot_id, is_stopped } => {
                 let record = self.workers.get_mut(&id)?;

@@ -2,12 +2,14 @@
 
 mod archive;
 mod command;
+mod fleet;
 mod rollout;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use archive::*;
 pub use command::{Change, Command, Fingerprint, Reservation};
+pub use fleet::{Fleet, count_tolerated_failures};
 use metaroute_protocol::{Blob, BlobPatch, BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
 pub use rollout::Rollout;
 use serde::{Deserialize, Serialize};
@@ -34,6 +36,7 @@ pub struct State {
     pub assertions: String,
     /// The blobs of the manifest and of the rollouts.
     pub blobs: BlobStore,
+    pub fleet: Fleet,
 }
 
 /// A member of the cluster.
@@ -102,10 +105,5 @@ impl State {
     /// Returns the rollout whose version workers prepare or activate: the last of its batch.
     pub fn get_last_reserved(&self) -> Option<&Rollout> {
         self.rollouts.iter().rfind(|rollout| rollout.version.is_some())
-    }
-
-    /// Returns the address of each worker.
-    pub fn list_addresses(&self) -> BTreeMap<WorkerId, String> {
-        self.workers.iter().map(|(&id, record)| (id, record.address.clone())).collect()
     }
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use metaroute_controller::leader::Input;
-use metaroute_controller::state::Command;
-use metaroute_protocol::{NodeState, WorkerId, WorkerMessage, WorkerStatus};
+use metaroute_controller::state::{Command, State};
+use metaroute_protocol::{Assignment, Lease, NodeState, WorkerId, WorkerMessage, WorkerStatus};
 
 use crate::bug::Bug;
 use crate::cluster::Cluster;
-use crate::fixture::{Client, ROLLOUT_TIMEOUT, WORKER_IDS, run_job};
+use crate::fixture::{Client, END_TIME, ROLLOUT_TIMEOUT, TIME_STEP, WORKER_IDS, run_job};
 use crate::worker::{Process, Report};
 
 /// A disturbance. Their number in one execution is bounded.
@@ -23,6 +23,8 @@ pub(crate) enum Fault {
     Disconnect(WorkerId),
     /// A worker loses its peers, but not the leader.
     Partition(WorkerId),
+    /// A worker that still runs loses all other nodes.
+    Isolate(WorkerId),
     StartClient(Client),
 }
 
@@ -40,6 +42,9 @@ pub(crate) enum Action {
     StartOperator(Client),
     RestartProcess(WorkerId),
     HealPartition,
+    EndIsolation,
+    /// Meanwhile, each worker that reaches the leader repeats its status.
+    PassTime,
     InjectFault(Fault),
 }
 
@@ -50,7 +55,8 @@ impl Cluster {
         let mut add_if = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
         add_if(self.command.is_some(), Action::CommitCommand);
         add_if(self.partitioned_worker.is_some(), Action::HealPartition);
-        let has_jobs = self.machines.values().any(|machine| machine.process.is_some() && !machine.jobs.is_empty());
+        add_if(self.isolated_worker.is_some(), Action::EndIsolation);
+        let has_jobs = self.machines.iter().any(|(&id, machine)| self.is_reachable(id) && !machine.jobs.is_empty());
         add_if(has_jobs, Action::FinishJobs);
         for (&id, machine) in &self.machines {
             let Some(process) = machine.process else {
@@ -59,9 +65,10 @@ impl Cluster {
             };
             let report = self.create_report(id, process);
             let updated_summary = self.summarize_process(id, Process { target: machine.target, ..process });
-            add_if(updated_summary != report.summary, Action::FollowDirective(id));
+            let has_new_lease = machine.target.lease.is_some() && machine.target.lease != process.target.lease;
+            add_if(updated_summary != report.summary || has_new_lease, Action::FollowDirective(id));
             let is_reported = machine.is_connected && machine.reports.get(&process.boot_id) == Some(&report);
-            add_if(!is_reported, Action::DeliverStatus(id));
+            add_if(!is_reported && self.is_reachable(id), Action::DeliverStatus(id));
         }
         actions
     }
@@ -70,6 +77,9 @@ impl Cluster {
     pub(crate) fn list_optional_actions(&self) -> Vec<Action> {
         let mut actions: Vec<_> = (0..self.abandoned_commands.len()).map(Action::CommitAbandonedCommand).collect();
         let mut add_if = |is_enabled: bool, action| actions.extend(is_enabled.then_some(action));
+        // Two steps suffice to renew a lease before any fault.
+        let is_time_relevant = self.isolated_worker.is_some() || (self.fault_count == 0 && self.now < 2 * TIME_STEP);
+        add_if(self.standby_count > 0 && is_time_relevant && self.now < END_TIME, Action::PassTime);
         for node in &self.status.nodes {
             let (id, machine) = (node.id.number, &self.machines[&node.id.number]);
             let Some(crashed) = machine.crashed_process else { continue };
@@ -94,7 +104,39 @@ impl Cluster {
             Fault::PassDeadline => !self.state.rollouts.is_empty(),
             Fault::Crash(id) | Fault::Disconnect(id) => self.machines[&id].process.is_some(),
             Fault::Partition(_) => self.partitioned_worker.is_none(),
+            Fault::Isolate(_) => self.isolated_worker.is_none(),
             Fault::StartClient(client) => !self.has_client(client),
+        }
+    }
+
+    fn is_reachable(&self, id: WorkerId) -> bool {
+        self.machines[&id].process.is_some() && self.isolated_worker != Some(id)
+    }
+
+    /// Returns what the log assigns to worker `id`.
+    pub(crate) fn find_assignment(&self, id: WorkerId) -> Option<Assignment> {
+        let shard = self.state.fleet.find_shard(id)?;
+        Some(Assignment { shard, generation: self.state.fleet.hosts[&shard].generation })
+    }
+
+    fn follow_directive(&mut self, id: WorkerId, bug: Option<Bug>) {
+        let (now, machine) = (self.now, self.get_machine(id));
+        let process = machine.process.as_mut().unwrap();
+        process.target = machine.target;
+        let lease = process.target.lease.filter(|_| process.is_serving());
+        process.lease = match bug {
+            Some(Bug::CountLeaseFromArrival) => lease.map(|lease| Lease { end_time: now + TIME_STEP, ..lease }),
+            _ => lease,
+        }
+        .or(process.lease);
+    }
+
+    fn pass_time(&mut self, bug: Option<Bug>) {
+        self.now += TIME_STEP;
+        for id in WORKER_IDS {
+            if self.is_reachable(id) && self.machines[&id].is_connected {
+                self.deliver_status(id, self.machines[&id].process.unwrap(), bug);
+            }
         }
     }
 
@@ -113,10 +155,7 @@ impl Cluster {
                 self.commit_command(command, bug);
             }
             Action::FinishJobs => WORKER_IDS.into_iter().for_each(|id| self.finish_jobs(id)),
-            Action::FollowDirective(id) => {
-                let machine = self.get_machine(id);
-                machine.process.as_mut().unwrap().target = machine.target;
-            }
+            Action::FollowDirective(id) => self.follow_directive(id, bug),
             Action::DeliverStatus(id) => {
                 self.deliver_status(id, self.machines[&id].process.unwrap(), bug);
                 self.get_machine(id).is_connected = true;
@@ -137,6 +176,11 @@ impl Cluster {
                     Some(Process { boot_id: machine.crashed_process.unwrap().boot_id + 1, ..Process::default() });
             }
             Action::HealPartition => self.partitioned_worker = None,
+            Action::EndIsolation => {
+                let machine = self.machines.get_mut(&self.isolated_worker.take().unwrap()).unwrap();
+                machine.target = machine.held_target.take().unwrap_or(machine.target);
+            }
+            Action::PassTime => self.pass_time(bug),
             Action::InjectFault(fault) => self.inject_fault(fault, bug),
         }
         self.run_leader();
@@ -158,6 +202,10 @@ impl Cluster {
             }
             Fault::Disconnect(id) => self.disconnect_worker(id, bug),
             Fault::Partition(id) => self.partitioned_worker = Some(id),
+            Fault::Isolate(id) => {
+                self.get_machine(id).is_connected = false;
+                self.isolated_worker = Some(id);
+            }
             Fault::StartClient(client) => self.start_client(client),
         }
     }
@@ -168,12 +216,16 @@ impl Cluster {
         bug.inspect(|bug| bug.alter_entry(state, &mut command));
         self.position.index += 1;
         Arc::make_mut(&mut self.archive).extend(state.apply(self.position, command));
+        let has_successor = |state: &State| state.fleet.hosts.values().any(|host| host.successor.is_some());
+        if has_successor(&self.state) && !has_successor(&previous) {
+            self.revocation_time = self.now;
+        }
         self.check_entry(&previous);
         self.send_input(Input::Applied(self.position, self.state.clone()));
     }
 
     fn finish_jobs(&mut self, id: WorkerId) {
-        if self.machines[&id].process.is_none() {
+        if !self.is_reachable(id) {
             return;
         }
         for job in std::mem::take(&mut self.get_machine(id).jobs) {
@@ -183,14 +235,17 @@ impl Cluster {
     }
 
     fn create_report(&self, id: WorkerId, process: Process) -> Report {
-        let is_reachable = |&peer: &WorkerId| {
-            process.is_serving()
-                && self.state.workers.contains_key(&peer)
-                && self.machines[&peer].process.is_some_and(|process| process.is_serving())
-                && self.partitioned_worker.is_none_or(|partitioned| partitioned != id && partitioned != peer)
+        let summary = self.summarize_process(id, process);
+        let get_shard = |id, process: Process| {
+            let assignment =
+                process.target.assignment.filter(|&assignment| self.find_assignment(id) == Some(assignment))?;
+            let is_connected =
+                process.is_serving() && self.partitioned_worker != Some(id) && self.isolated_worker != Some(id);
+            is_connected.then_some(assignment.shard)
         };
-        let component = WORKER_IDS.into_iter().filter(is_reachable).chain([id]).collect();
-        Report { summary: self.summarize_process(id, process), component }
+        let peers = get_shard(id, process).into_iter().flat_map(|_| WORKER_IDS);
+        let shards = peers.filter_map(|peer| get_shard(peer, self.machines[&peer].process?));
+        Report { summary, component: shards.chain(summary.assignment.map(|assignment| assignment.shard)).collect() }
     }
 
     fn deliver_status(&mut self, id: WorkerId, process: Process, bug: Option<Bug>) {
@@ -198,8 +253,13 @@ impl Cluster {
         self.get_machine(id).reports.insert(process.boot_id, report.clone());
         bug.inspect(|bug| bug.alter_report(self, id, &mut report));
         self.status_count += 1;
-        let status =
-            WorkerStatus { sequence: self.status_count, confirmed: process.target.confirmed, ..report.to_status(id) };
+        self.get_machine(id).status_time = self.now;
+        let status = WorkerStatus {
+            sequence: self.status_count,
+            send_time: self.now,
+            confirmed: process.target.confirmed,
+            ..report.to_status()
+        };
         self.send_input(Input::Worker(id, WorkerMessage::Status(Box::new(status))));
     }
 

@@ -16,6 +16,7 @@ pub(crate) enum Bug {
     TreatSilenceAsStopped,
     IgnoreRevision,
     ReuseAbortedVersion,
+    CountLeaseFromArrival,
 }
 
 impl Bug {

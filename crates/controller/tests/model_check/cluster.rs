@@ -44,6 +44,8 @@ pub(crate) struct Machine {
     pub(crate) crashed_process: Option<Process>,
     /// The newest directive that was sent.
     pub(crate) target: Target,
+    /// The newest directive since the worker was isolated, which the leader repeats afterwards.
+    pub(crate) held_target: Option<Target>,
     pub(crate) jobs: Vec<JobRequest>,
     /// The last status of each boot ID that the current leader received.
     pub(crate) reports: BTreeMap<u64, Report>,
@@ -51,6 +53,8 @@ pub(crate) struct Machine {
     pub(crate) is_connected: bool,
     /// Whether the current leader has the evidence that `crashed_process` ended.
     pub(crate) is_fenced: bool,
+    /// When the current leader received the last status.
+    pub(crate) status_time: Duration,
 }
 
 /// What a client has received.
@@ -77,6 +81,12 @@ pub(crate) struct Cluster {
     pub(crate) machines: BTreeMap<WorkerId, Machine>,
     /// The worker that is cut off from its peers.
     pub(crate) partitioned_worker: Option<WorkerId>,
+    /// The worker that is cut off from all other nodes, or suspended. One directive and any jobs may still be on their way to it.
+    pub(crate) isolated_worker: Option<WorkerId>,
+    pub(crate) standby_count: u32,
+    pub(crate) election_time: Duration,
+    /// When the state last got a successor.
+    pub(crate) revocation_time: Duration,
     /// Indexed by request ID.
     pub(crate) clients: Vec<(Client, Outcome)>,
     pub(crate) status_count: u64,
@@ -84,18 +94,18 @@ pub(crate) struct Cluster {
     pub(crate) history: History,
 }
 
-fn create_leader(now: Duration, position: LogPosition, state: Arc<State>) -> Leader {
-    let (config, environment) = (Arc::new(create_config()), Arc::new(ThreadEnvironment));
+fn create_leader(now: Duration, position: LogPosition, state: Arc<State>, standby_count: u32) -> Leader {
+    let (config, environment) = (Arc::new(create_config(standby_count)), Arc::new(ThreadEnvironment));
     let options = LeaderOptions { config, term: position.term, first_number: position.term << 32, environment };
     Leader::new(now, options, position, state)
 }
 
 impl Cluster {
     /// Creates running nodes with an empty log.
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(standby_count: u32) -> Self {
         let machine = Machine { process: Some(Process::default()), ..Machine::default() };
         Self {
-            leader: create_leader(Duration::ZERO, LogPosition::default(), Arc::default()),
+            leader: create_leader(Duration::ZERO, LogPosition::default(), Arc::default(), standby_count),
             now: Duration::ZERO,
             position: LogPosition::default(),
             state: Arc::default(),
@@ -105,6 +115,10 @@ impl Cluster {
             abandoned_commands: Vec::new(),
             machines: WORKER_IDS.map(|id| (id, machine.clone())).into(),
             partitioned_worker: None,
+            isolated_worker: None,
+            standby_count,
+            election_time: Duration::ZERO,
+            revocation_time: Duration::ZERO,
             clients: Vec::new(),
             status_count: 0,
             fault_count: 0,
@@ -123,7 +137,8 @@ impl Cluster {
     /// Replaces the leader. Pending requests are sent again, and finished rollouts too, as after a lost response.
     pub(crate) fn replace_leader(&mut self) {
         self.position = LogPosition { term: self.position.term + 1, index: self.position.index + 1 };
-        self.leader = create_leader(self.now, self.position, self.state.clone());
+        self.leader = create_leader(self.now, self.position, self.state.clone(), self.standby_count);
+        self.election_time = self.now;
         self.abandoned_commands.extend(self.command.take());
         for machine in self.machines.values_mut() {
             (machine.jobs, machine.reports, machine.is_connected, machine.is_fenced) = Default::default();
@@ -169,7 +184,7 @@ impl Cluster {
                 Output::Merge(task) => inputs.push(task.merge_results()),
                 Output::Worker(id, message) => self.handle_message(id, message),
                 Output::Response(id, result) => self.handle_response(id, *result),
-                Output::FenceWorker { .. } | Output::Progress(..) => {}
+                Output::ProbeProcess { .. } | Output::Progress(..) => {}
             }
         }
         if !inputs.is_empty() {
@@ -181,12 +196,20 @@ impl Cluster {
     fn handle_message(&mut self, id: WorkerId, message: ControllerMessage) {
         match message {
             ControllerMessage::Directive(directive) => {
-                self.get_machine(id).target = Target {
+                let roster = directive.roster.unwrap_or_default();
+                let target = Target {
                     admitted_boot_id: directive.admitted.map(|incarnation| incarnation.boot_id),
                     confirmed: directive.confirmed,
+                    assignment: roster.find_assignment(id).or(roster.find_next_assignment(id)),
+                    // Without standbys, the end of a lease does not matter.
+                    lease: directive.lease.filter(|_| self.standby_count > 0),
                     active: directive.manifest.map(|manifest| self.converge_table(&manifest.configuration)),
                     prepared: directive.proposal.map(|configuration| self.converge_table(&configuration)),
                 };
+                match self.isolated_worker == Some(id) {
+                    true => self.get_machine(id).held_target = Some(target),
+                    false => self.get_machine(id).target = target,
+                }
             }
             // No rollout waits for a background job, so these never finish.
             ControllerMessage::RunJob(request) if request.priority == metaroute_protocol::JobPriority::Background => {}

@@ -14,7 +14,7 @@ use crate::worker::Process;
 
 fn hash_state(state: &State, hasher: &mut impl Hasher) {
     (state.get_active(), state.epoch, state.last_version, state.deployed_version).hash(hasher);
-    (state.rollouts.len(), state.workers.len()).hash(hasher);
+    (state.rollouts.len(), state.workers.len(), &state.fleet.hosts).hash(hasher);
     state.rollouts.iter().for_each(|rollout| (&rollout.request_id, rollout.version, &rollout.record).hash(hasher));
     state.workers.iter().for_each(|(id, record)| (id, record.boot_id, record.is_stopped).hash(hasher));
 }
@@ -23,6 +23,12 @@ impl Hash for Cluster {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         hash_state(&self.state, hasher);
         (self.now, self.partitioned_worker, &self.clients, self.fault_count, &self.history).hash(hasher);
+        if self.standby_count > 0 {
+            (self.isolated_worker, self.election_time, self.revocation_time).hash(hasher);
+            for machine in self.machines.values() {
+                (machine.status_time, machine.target.lease, machine.process.map(|process| process.lease)).hash(hasher);
+            }
+        }
         self.status.nodes.iter().for_each(|node| (node.state as u8, node.pid, node.version).hash(hasher));
         self.status.rollouts.iter().for_each(|rollout| (&rollout.stage, &rollout.pending_workers).hash(hasher));
         (self.command.is_some(), self.abandoned_commands.len()).hash(hasher);

@@ -19,6 +19,9 @@ use serde_json::json;
 pub(crate) const WORKER_IDS: [WorkerId; 3] = [1, 2, 3];
 /// Far below the leader's other timeouts, so that passing it affects only rollouts.
 pub(crate) const ROLLOUT_TIMEOUT: Duration = Duration::from_millis(1);
+/// The time that [`PassTime`](crate::action::Action::PassTime) takes, and the time from which it no longer occurs.
+pub(crate) const TIME_STEP: Duration = Duration::from_secs(5);
+pub(crate) const END_TIME: Duration = Duration::from_secs(30);
 const EVENT: &str = "link-down a b";
 
 /// A client with one request.
@@ -97,9 +100,9 @@ fn create_submission(number: u32, expect_version: Option<u64>) -> Submission {
     Submission::prepare("author".to_owned(), request, None).unwrap()
 }
 
-pub(crate) fn create_config() -> ClusterConfig {
+pub(crate) fn create_config(standby_count: u32) -> ClusterConfig {
     let nodes = WORKER_IDS.map(|id| json!({ "id": NodeId::worker(id), "address": "", "api_address": "" }));
-    let config = json!({ "format_version": 1, "cluster_id": "", "admin_token_sha256": "", "nodes": nodes });
+    let config = json!({ "format_version": 1, "cluster_id": "", "admin_token_sha256": "", "nodes": nodes, "settings": { "standby_count": standby_count } });
     serde_json::from_value(config).unwrap()
 }
 

@@ -14,7 +14,7 @@ use crate::worker::{Report, Summary, Table};
 /// A safety property of rollouts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Invariant {
-    /// The registered process of every worker that is not stopped has prepared a version before it is committed.
+    /// The registered process of every host that is not stopped has prepared a version before it is committed.
     CommitIsAcknowledged,
     /// Those workers all report that they are connected to each other.
     CommitHasNoPartition,
@@ -22,7 +22,7 @@ pub(crate) enum Invariant {
     CommitIsCurrent,
     /// The committed policy has exactly the committed edits.
     EditsAreKept,
-    /// No worker serves a version older than the deployed one.
+    /// No host confirms a version older than the deployed one.
     DeployedVersionIsActive,
     /// A version number names one source, and committed numbers increase.
     VersionIsUnique,
@@ -30,6 +30,8 @@ pub(crate) enum Invariant {
     VerdictIsFinal,
     /// A worker that rollouts skip serves no routes.
     StoppedWorkerIsNotServing,
+    /// A process has a lease only for the current generation of a shard.
+    LeaseIsExclusive,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -68,16 +70,24 @@ impl Cluster {
         if let Some(Change::CommitVersion { configuration, .. }) =
             command.changes.iter().rfind(|change| matches!(change, Change::CommitVersion { .. }))
         {
-            let required = self.state.workers.iter().filter(|(_, record)| !record.is_stopped);
-            let reports: BTreeMap<_, _> = required
-                .map(|(id, record)| (id, record.boot_id.and_then(|boot_id| self.machines[id].reports.get(&boot_id))))
+            let hosts = self
+                .state
+                .fleet
+                .hosts
+                .iter()
+                .map(|(shard, host)| (shard, host.worker, &self.state.workers[&host.worker]));
+            let reports: BTreeMap<_, _> = hosts
+                .filter(|(.., record)| !record.is_stopped)
+                .map(|(shard, id, record)| {
+                    (shard, record.boot_id.and_then(|boot_id| self.machines[&id].reports.get(&boot_id)))
+                })
                 .collect();
             let is_acknowledged = reports.values().all(|report| {
                 matches!(report, Some(Report { summary: Summary { prepared: Some(Table { version, epoch, .. }), .. }, .. })
                     if (*version, *epoch) == (configuration.version, configuration.epoch))
             });
             let is_connected =
-                reports.values().flatten().all(|report| reports.keys().all(|id| report.component.contains(id)));
+                reports.values().flatten().all(|report| reports.keys().all(|shard| report.component.contains(shard)));
             self.history.require_invariant(Invariant::CommitIsAcknowledged, is_acknowledged);
             self.history.require_invariant(Invariant::CommitHasNoPartition, is_connected);
         }
@@ -122,8 +132,11 @@ impl Cluster {
         for (id, record) in &self.state.workers {
             if let Some(process) = self.machines[id].process.filter(|process| process.is_serving()) {
                 let version = process.target.active.map_or(0, |table| table.version);
-                self.history
-                    .require_invariant(Invariant::DeployedVersionIsActive, version >= self.state.deployed_version);
+                let lease = process.lease.filter(|lease| self.now < lease.end_time);
+                let is_current = version >= self.state.deployed_version || (self.standby_count > 0 && lease.is_none());
+                let is_exclusive = lease.is_none_or(|lease| self.find_assignment(*id) == Some(lease.assignment));
+                self.history.require_invariant(Invariant::DeployedVersionIsActive, is_current);
+                self.history.require_invariant(Invariant::LeaseIsExclusive, is_exclusive);
                 self.history.require_invariant(Invariant::StoppedWorkerIsNotServing, !record.is_stopped);
             }
         }

@@ -42,7 +42,12 @@ const CONCURRENT_EDITS: &[Client] = &[
     Client::Edit { number: 3, loses_routes: false },
 ];
 
+/// An edit with the default timeout, which outlasts a replacement.
+const LONG_ROLLOUT: &[Client] = &[CONCURRENT_EDITS[2]];
+
 struct RolloutModel {
+    /// Time passes only with standbys.
+    standby_count: u32,
     clients: &'static [Client],
     faults: Vec<Fault>,
     max_fault_count: usize,
@@ -62,7 +67,7 @@ impl Model for RolloutModel {
 
     /// Version 1 is deployed, and the request of every client but the last is in the log.
     fn init_states(&self) -> Vec<Cluster> {
-        let mut cluster = Cluster::new();
+        let mut cluster = Cluster::new(self.standby_count);
         cluster.start_client(Client::Rollout { number: 0, expected_version: Some(0) });
         while let Some(&action) = cluster.list_fair_actions().first() {
             cluster.apply_action(action, None);
@@ -82,17 +87,19 @@ impl Model for RolloutModel {
             );
         }
         // A repeated status changes nothing, unless a planted bug alters it.
-        let running = WORKER_IDS.into_iter().filter(|id| self.bug.is_some() && cluster.machines[id].process.is_some());
+        let running = WORKER_IDS.into_iter().filter(|id| {
+            self.bug.is_some() && cluster.machines[id].process.is_some() && cluster.isolated_worker != Some(*id)
+        });
         actions.extend(running.map(Action::DeliverStatus));
     }
 
     fn next_state(&self, cluster: &Cluster, action: Action) -> Option<Cluster> {
         let mut cluster = cluster.clone();
         cluster.apply_action(action, self.bug);
-        // With several clients, only the last worker's messages can be late. All three give too many states.
-        let is_immediate =
-            |action: &Action| matches!(action, Action::FollowDirective(1 | 2) | Action::DeliverStatus(1 | 2));
-        while self.clients.len() > 1
+        // With several clients or with leases, only one worker's messages can be late. All three give too many states.
+        let late_id = if self.standby_count > 0 { 2 } else { 3 };
+        let is_immediate = |action: &Action| matches!(*action, Action::FollowDirective(id) | Action::DeliverStatus(id) if id != late_id);
+        while (self.clients.len() > 1 || self.standby_count > 0)
             && let Some(action) = cluster.list_fair_actions().into_iter().find(is_immediate)
         {
             cluster.apply_action(action, self.bug);
@@ -115,6 +122,16 @@ impl Model for RolloutModel {
             Property::sometimes("a rollout is refused", |_, cluster| has_verdict(cluster, "refused", None)),
             Property::sometimes("a client sees `committed`", |_, cluster| has_verdict(cluster, "committed", Some(2))),
             Property::sometimes("two rollouts are deployed", |_, cluster| has_verdict(cluster, "deployed", Some(3))),
+            Property::sometimes("a replaced host returns during a rollout", |_, cluster: &Cluster| {
+                cluster.find_assignment(2).is_none()
+                    && cluster.isolated_worker.is_none()
+                    && !cluster.state.rollouts.is_empty()
+            }),
+            Property::sometimes("a version is deployed while a replaced host runs alone", |_, cluster: &Cluster| {
+                cluster.isolated_worker.is_some()
+                    && cluster.find_assignment(2).is_none()
+                    && cluster.state.deployed_version > 1
+            }),
             Property::sometimes("a rollout skips a crashed worker", |_, cluster: &Cluster| {
                 let machine = &cluster.machines[&3];
                 let table = machine.crashed_process.and_then(|process| process.target.active);
@@ -142,7 +159,7 @@ fn rollouts_keep_every_invariant() {
         "two rollouts are deployed",
         "a rollout skips a crashed worker",
     ];
-    check_invariants(SINGLE_ROLLOUT, ALL_FAULTS, &properties);
+    check_invariants(SINGLE_ROLLOUT, (0, 1), ALL_FAULTS, &properties);
 }
 
 #[test]
@@ -154,16 +171,34 @@ fn batches_keep_every_invariant() {
         Fault::Partition(2),
         Fault::StartClient(Client::Inject),
     ];
-    check_invariants(CONCURRENT_EDITS, &faults, &["a rollout is refused", "a batch is committed"]);
+    check_invariants(CONCURRENT_EDITS, (0, 1), &faults, &["a rollout is refused", "a batch is committed"]);
+}
+
+#[test]
+fn replacements_keep_every_invariant() {
+    let properties =
+        ["a replaced host returns during a rollout", "a version is deployed while a replaced host runs alone"];
+    check_invariants(
+        LONG_ROLLOUT,
+        (1, 1),
+        &[Fault::Isolate(2), Fault::ReplaceLeader, Fault::FailProposal],
+        &properties,
+    );
 }
 
 /// Explores `clients` under those of `all_faults` that the environment selects.
-fn check_invariants(clients: &'static [Client], all_faults: &[Fault], reachable_properties: &[&'static str]) {
-    let max_fault_count = std::env::var("MODEL_FAULT_COUNT").map_or(1, |count| count.parse().unwrap());
+fn check_invariants(
+    clients: &'static [Client],
+    (standby_count, fault_count): (u32, usize),
+    all_faults: &[Fault],
+    reachable_properties: &[&'static str],
+) {
+    let max_fault_count = std::env::var("MODEL_FAULT_COUNT").map_or(fault_count, |count| count.parse().unwrap());
     let filter = std::env::var("MODEL_FAULTS").unwrap_or_default();
     let is_selected = |fault: &Fault| filter.split(',').any(|name| format!("{fault:?}").contains(name));
     let faults: Vec<_> = all_faults.iter().copied().filter(is_selected).collect();
-    let checker = RolloutModel { clients, faults: faults.clone(), max_fault_count, bug: None }.explore_states();
+    let checker =
+        RolloutModel { standby_count, clients, faults: faults.clone(), max_fault_count, bug: None }.explore_states();
     println!("{} states, {} transitions with {faults:?}", checker.unique_state_count(), checker.state_count());
     if let Some(path) = checker.discovery(SAFETY) {
         panic!("{:?} violated by {:#?}", path.last_state().history.violations.clone(), path.into_actions());
@@ -186,10 +221,13 @@ fn planted_bugs_are_detected() {
         (Bug::TreatSilenceAsStopped, &[Fault::Disconnect(2)], Invariant::StoppedWorkerIsNotServing),
         (Bug::IgnoreRevision, &[Fault::FailProposal], Invariant::VerdictIsFinal),
         (Bug::ReuseAbortedVersion, &[Fault::PassDeadline, SECOND_ROLLOUT], Invariant::VersionIsUnique),
+        (Bug::CountLeaseFromArrival, &[Fault::Isolate(2)], Invariant::LeaseIsExclusive),
     ];
     for (bug, faults, expected) in cases {
+        let needs_standby = expected == Invariant::LeaseIsExclusive;
         let checker = RolloutModel {
-            clients: SINGLE_ROLLOUT,
+            standby_count: needs_standby.into(),
+            clients: if needs_standby { LONG_ROLLOUT } else { SINGLE_ROLLOUT },
             faults: faults.to_vec(),
             max_fault_count: faults.len(),
             bug: Some(bug),

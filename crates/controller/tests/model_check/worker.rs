@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use metaroute_protocol::{Convergence, Incarnation, LogPosition, TableStatus, Totals, ViewId, WorkerId, WorkerStatus};
+use metaroute_protocol::{
+    Assignment, Convergence, Incarnation, Lease, LogPosition, ShardId, TableStatus, Totals, ViewId, WorkerStatus,
+};
 
 use crate::fixture::WORKER_IDS;
 
@@ -19,6 +21,9 @@ pub(crate) struct Table {
 pub(crate) struct Target {
     pub(crate) admitted_boot_id: Option<u64>,
     pub(crate) confirmed: LogPosition,
+    /// As a host or as a successor.
+    pub(crate) assignment: Option<Assignment>,
+    pub(crate) lease: Option<Lease>,
     pub(crate) active: Option<Table>,
     pub(crate) prepared: Option<Table>,
 }
@@ -28,6 +33,8 @@ pub(crate) struct Target {
 pub(crate) struct Process {
     pub(crate) boot_id: u64,
     pub(crate) target: Target,
+    /// The last one in any directive that admitted it.
+    pub(crate) lease: Option<Lease>,
 }
 
 /// A process without log positions, which differ between equivalent histories.
@@ -36,6 +43,7 @@ pub(crate) struct Summary {
     pub(crate) boot_id: u64,
     pub(crate) is_serving: bool,
     has_seen_record: bool,
+    pub(crate) assignment: Option<Assignment>,
     pub(crate) active: Option<Table>,
     pub(crate) prepared: Option<Table>,
 }
@@ -48,12 +56,14 @@ impl Process {
     /// `record_position` is that of the worker's record, the only position that the leader compares a status with.
     pub(crate) fn to_summary(self, record_position: LogPosition) -> Summary {
         let is_serving = self.is_serving();
+        let assignment = self.target.assignment.filter(|_| is_serving);
         Summary {
             boot_id: self.boot_id,
             is_serving,
             has_seen_record: self.target.confirmed >= record_position,
-            active: self.target.active.filter(|_| is_serving),
-            prepared: self.target.prepared.filter(|_| is_serving),
+            assignment,
+            active: assignment.and(self.target.active),
+            prepared: assignment.and(self.target.prepared),
         }
     }
 }
@@ -62,30 +72,32 @@ impl Process {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Report {
     pub(crate) summary: Summary,
-    /// The serving workers that the sender is connected to, and itself.
-    pub(crate) component: BTreeSet<WorkerId>,
+    /// The shards that the sender is connected to, and its own.
+    pub(crate) component: BTreeSet<ShardId>,
 }
 
 impl Report {
-    pub(crate) fn to_status(&self, id: WorkerId) -> WorkerStatus {
-        let Summary { boot_id, is_serving, active, prepared, .. } = self.summary;
+    pub(crate) fn to_status(&self) -> WorkerStatus {
+        let Summary { boot_id, is_serving, assignment, active, prepared, .. } = self.summary;
+        let shard = assignment.unwrap_or_default().shard;
         WorkerStatus {
             incarnation: Incarnation { boot_id, wake_count: 0 },
             pid: boot_id as u32,
+            assignment,
             is_recovering: !is_serving,
             has_quorum: is_serving,
-            active: active.map(|table| self.to_table_status(id, table)),
-            prepared: prepared.map(|table| self.to_table_status(id, table)),
+            active: active.map(|table| self.to_table_status(shard, table)),
+            prepared: prepared.map(|table| self.to_table_status(shard, table)),
             ..WorkerStatus::default()
         }
     }
 
-    fn to_table_status(&self, id: WorkerId, Table { version, epoch, digest }: Table) -> TableStatus {
-        let neighbors = WORKER_IDS.into_iter().filter(|&peer| peer != id);
+    fn to_table_status(&self, shard: ShardId, Table { version, epoch, digest }: Table) -> TableStatus {
+        let neighbors = WORKER_IDS.into_iter().filter(|&peer| peer != shard);
         let (peers, missing_peers) = neighbors.partition(|peer| self.component.contains(peer));
         let view = ViewId { counter: self.component.iter().map(|id| 1 << id).sum(), ..ViewId::default() };
         // The first worker never fails, so it reports the whole digest.
-        let totals = Totals { digest: if id == WORKER_IDS[0] { digest } else { 0 }, ..Totals::default() };
+        let totals = Totals { digest: if shard == WORKER_IDS[0] { digest } else { 0 }, ..Totals::default() };
         TableStatus {
             version,
             epoch,

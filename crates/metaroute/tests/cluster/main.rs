@@ -27,6 +27,7 @@ mod replaced_machines;
 mod retries;
 mod rollouts;
 mod snapshots;
+mod standbys;
 mod submissions;
 mod teamwork;
 mod tokens;

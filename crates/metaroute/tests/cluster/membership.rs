@@ -29,8 +29,8 @@ fn reads_fail_while_only_standby_workers_are_up() {
     let (prefixes, standby_id) = (cluster.write_file("prefixes.txt", "10.0.0.0/24\n"), standby["id"].as_str().unwrap());
     assert_contains(cluster.run_json(3, &[&"routes", &"--prefixes", &prefixes]), "no worker hosts routes");
     assert_contains(
-        cluster.run_json(3, &[&"routes", &"--prefixes", &prefixes, &"--node", &standby_id]),
-        "no worker hosts routes",
+        cluster.run_json(2, &[&"routes", &"--prefixes", &prefixes, &"--node", &standby_id]),
+        "hosts no routers: it is a standby",
     );
     assert_contains(cluster.run_command(&[&"audit", &"--partial"]).assert_status(1).stdout, "no worker hosts routes");
 }

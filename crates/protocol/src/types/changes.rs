@@ -298,8 +298,14 @@ pub struct InjectReport {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WorkerAction {
-    /// Moves routers to a new worker.
-    Add { address: String, api_address: String },
+    /// Adds a worker, and moves routers to it unless the cluster needs another standby.
+    Add {
+        address: String,
+        api_address: String,
+        /// Keeps one more worker without routers, to replace a host that fails.
+        #[serde(default)]
+        is_standby: bool,
+    },
     /// Moves all routers off the worker, and removes it permanently.
     Evict,
     /// States that the machine of an unreachable worker is off.

@@ -23,7 +23,7 @@ pub struct Status {
     pub policy_name: String,
     /// Whether the answering node is in contact with a quorum of controllers.
     pub has_quorum: bool,
-    /// False if the answering worker has heard from no quorum since it started or was paused, so a rollout may have skipped it.
+    /// False if the answering worker holds no lease, so a rollout may have skipped it. A standby never holds one.
     pub is_version_confirmed: bool,
     /// Why the running network may have wrong routes, until a run from empty tables agrees with it.
     pub mismatch: Option<String>,
@@ -45,6 +45,9 @@ pub struct Status {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub evicted_workers: Vec<NodeId>,
+    /// Null in the answer of a worker.
+    #[serde(default)]
+    pub fleet: Option<FleetStatus>,
     /// The injected events in force.
     pub events: Vec<String>,
     /// Identifies the stored assertions, as in a verdict. Empty in the answer of a worker.
@@ -54,10 +57,64 @@ pub struct Status {
     pub rollouts: Vec<RolloutStatus>,
 }
 
+/// The workers that fail, and what replaces them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FleetStatus {
+    /// The workers without routers, whatever their state.
+    pub standby_count: usize,
+    /// Those of them that can replace a host now.
+    pub available_standby_count: usize,
+    /// Whether so many hosts are silent that none is replaced.
+    pub is_partitioned: bool,
+    /// Why no rollout can be committed now.
+    pub rollout_blocker: Option<String>,
+    pub faulty_workers: Vec<FaultyWorker>,
+    /// The latest moves of routers to a standby, oldest first.
+    pub replacements: Vec<Replacement>,
+}
+
+/// Why a worker should host no routers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum WorkerFault {
+    /// The leader does not hear it: it is dead, stopped, paused or cut off.
+    Silent,
+    /// It keeps restarting or being paused.
+    Restarting,
+    /// It reports an error, such as a full disk.
+    Failing,
+}
+
+/// A worker with a fault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FaultyWorker {
+    #[schema(value_type = String)]
+    pub id: NodeId,
+    pub fault: WorkerFault,
+    pub is_host: bool,
+    /// The standby that prepares to take its routers.
+    #[schema(value_type = Option<String>)]
+    pub successor: Option<NodeId>,
+}
+
+/// An automatic move of the routers of `worker` to `successor`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Replacement {
+    /// In RFC 3339.
+    #[schema(value_type = String, format = DateTime)]
+    pub time: jiff::Timestamp,
+    #[schema(value_type = String)]
+    pub worker: NodeId,
+    #[schema(value_type = String)]
+    pub successor: NodeId,
+    pub fault: WorkerFault,
+}
+
 /// What the intended network has up and the running network lacks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Outage {
-    /// The workers that host no routes, or that the answering node does not reach.
+    /// The hosts that have no routes, or that the answering node does not reach.
     #[schema(value_type = Vec<String>)]
     pub workers: Vec<NodeId>,
     /// The routers of `workers`.
@@ -84,7 +141,7 @@ pub enum NodeState {
     Up,
     /// It is catching up, and neither votes nor gives routes.
     Recovering,
-    /// It is silent: dead, paused or partitioned. Such a worker delays rollouts.
+    /// It is silent: dead, paused or partitioned. If it hosts routers, it delays rollouts until it is replaced.
     Unreachable,
     /// It is known not to run. Rollouts skip it.
     Stopped,
@@ -105,7 +162,7 @@ pub struct NodeStatus {
     pub api_url: Option<String>,
     pub data_dir: Option<String>,
     pub is_leader: bool,
-    /// The version that a worker forwards by.
+    /// The version that a host forwards by, or that a standby has stored.
     pub version: Option<u64>,
     /// The routers placed on a worker, whatever its state.
     pub routers: Vec<String>,

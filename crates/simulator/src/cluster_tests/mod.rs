@@ -9,6 +9,7 @@ mod partitions;
 mod random_faults;
 mod reads;
 mod rechecks;
+mod replacements;
 mod scheduling;
 mod transfers;
 mod verdicts;

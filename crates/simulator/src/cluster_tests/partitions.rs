@@ -5,7 +5,7 @@ use metaroute_network::Event;
 use metaroute_protocol::{VerdictState, WorkerAction, WorkerRequest};
 use metaroute_transport::NodeId;
 
-use crate::cluster::{ControlModel, Disk};
+use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};
 use crate::fixtures::{create_network, load_policy};
 
@@ -39,7 +39,7 @@ fn a_rollout_skips_a_marked_worker_that_reaches_only_its_peers() {
             cluster.start_worker(3);
         }
         cluster.run_seconds(8);
-        assert!(!cluster.get_status(3).is_recovering, "its peers sponsor it");
+        assert!(!cluster.get_status(3).is_recovering, "it has the manifest of its peers");
         cluster.start_rollout(&load_policy("delay-first"), None, 20.0);
         cluster.wait_for_clients();
         let verdict = &cluster.leader.history.verdicts[1].1;
@@ -63,7 +63,8 @@ fn a_stopped_worker_that_started_alone_blocks_no_rollout_when_it_reaches_its_pee
     assert!(cluster.leader.state.workers[&3].is_stopped && !cluster.get_status(3).is_recovering);
     cluster.cuts.retain(|&(sender, receiver)| !matches!((sender, receiver), (3, 1 | 2) | (1 | 2, 3)));
     cluster.run_seconds(9);
-    assert!(cluster.get_status(3).is_recovering);
+    let peers = cluster.get_status(3).active.as_ref().and_then(|table| Some(table.convergence.as_ref()?.peers.clone()));
+    assert_eq!((peers, cluster.get_status(3).is_version_confirmed), (Some(Vec::new()), false));
     cluster.cuts.clear();
     cluster.partition_nodes(&[3], Controllers::CONTROLLERS);
     cluster.wait_for_clients();
@@ -72,7 +73,7 @@ fn a_stopped_worker_that_started_alone_blocks_no_rollout_when_it_reaches_its_pee
     cluster.assert_converged();
 }
 
-/// Kills worker 2, whose disk the controllers cannot mark, and marks it as stopped.
+/// Kills worker 2, whose lock file the controllers cannot inspect, and marks it as stopped.
 fn kill_and_mark_worker(cluster: &mut Cluster) {
     cluster.kill_worker(2);
     mark_worker(cluster);
@@ -154,13 +155,13 @@ fn a_peer_without_a_quorum_forgets_the_mark_of_an_admitted_worker() {
 
 #[test]
 #[should_panic(expected = "P4: worker 2 forwards by version 1")]
-fn the_check_of_active_versions_rejects_a_stopped_worker_that_lost_an_acknowledged_version() {
+fn the_check_of_active_versions_rejects_a_worker_that_lost_an_acknowledged_version() {
     let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 2);
     let old_disk = cluster.get_disk(2).clone();
     cluster.start_rollout(&load_policy("delay-first"), None, 60.0);
     cluster.wait_for_clients();
     cluster.partition_nodes(&[2], &[&[1], Controllers::CONTROLLERS].concat());
-    *cluster.get_disk(2) = Disk { is_marked_stopped: true, ..old_disk };
+    *cluster.get_disk(2) = old_disk;
     cluster.start_worker(2);
     cluster.run_seconds(9);
     cluster.check_active_versions();

@@ -1,6 +1,7 @@
 //! Random requests under random faults. `METAROUTE_SEED_COUNT` sets the number of runs.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use metaroute_controller::leader::AdminAction;
 use metaroute_protocol::{WorkerAction, WorkerId, WorkerRequest};
@@ -24,10 +25,11 @@ struct Scenario {
 }
 
 impl Scenario {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, standby_count: u32) -> Self {
         let mut case = RandomCase::new(seed);
-        let worker_count = case.rng.random_range(1..=5);
-        let mut cluster = Cluster::deploy_first_version(seed, &case.policy, &case.network, worker_count);
+        let worker_count = case.rng.random_range(1..=5) + standby_count;
+        let mut cluster =
+            Cluster::deploy_with_standbys(seed, &case.policy, &case.network, (worker_count, standby_count));
         cluster.start_worker(worker_count + 1);
         let old_disk = cluster.get_disk(1).clone();
         Self { cluster, case, workers: (1..=worker_count + 1).collect(), old_disk }
@@ -56,8 +58,10 @@ impl Scenario {
                 case.apply_random_events();
                 cluster.start_injection(true, case.network.list_events_in_force());
             }
-            8 => self
-                .change_worker(worker, WorkerAction::Add { address: worker.to_string(), api_address: String::new() }),
+            8 => self.change_worker(
+                worker,
+                WorkerAction::Add { address: worker.to_string(), api_address: String::new(), is_standby: false },
+            ),
             9 if cluster.rng.random() => self.change_worker(worker, WorkerAction::Evict),
             10 => self.change_worker(worker, WorkerAction::MarkStopped),
             _ => cluster.start_read(),
@@ -82,6 +86,7 @@ impl Scenario {
             4 => {
                 let is_old = cluster.rng.random();
                 cluster.leader.history.exempt_workers.extend(Some(worker).filter(|_| is_old));
+                cluster.leader.history.emptied_workers.extend(Some(worker).filter(|_| !is_old));
                 *cluster.get_disk(worker) = if is_old { old_disk.clone() } else { Disk::default() };
                 cluster.start_worker(worker);
             }
@@ -134,34 +139,52 @@ impl Scenario {
     }
 }
 
+/// Runs one scenario, and returns its number of replacements.
+fn check_promises(seed: u64, standby_count: u32) -> usize {
+    let mut scenario = Scenario::new(seed, standby_count);
+    for _ in 0..scenario.cluster.rng.random_range(1..16) {
+        scenario.start_request();
+        scenario.run_random_duration(1.0);
+        scenario.inject_fault();
+        scenario.cluster.start_read();
+        scenario.run_random_duration(20.0);
+        // The next request and fault then overlap a replacement.
+        if standby_count > 0 && scenario.cluster.rng.random() {
+            for _ in 0..scenario.cluster.rng.random_range(30..50) {
+                scenario.cluster.run_for(Duration::from_millis(500));
+                scenario.cluster.check_active_versions();
+            }
+        }
+    }
+    scenario.repair_faults();
+    let Scenario { mut cluster, case, .. } = scenario;
+    cluster.elect_leader();
+    cluster.check_convergence();
+    cluster.check_verdicts();
+    cluster.check_convergence();
+    cluster.check_active_versions();
+    cluster.check_admin_retries();
+    cluster.check_final_audit(&case.network);
+    cluster.leader.history.move_count
+}
+
 #[test]
 fn every_promise_holds_under_random_requests_and_faults() {
-    for_each_seed(200, |seed| {
-        let mut scenario = Scenario::new(seed);
-        for _ in 0..scenario.cluster.rng.random_range(1..16) {
-            scenario.start_request();
-            scenario.run_random_duration(1.0);
-            scenario.inject_fault();
-            scenario.cluster.start_read();
-            scenario.run_random_duration(20.0);
-        }
-        scenario.repair_faults();
-        let Scenario { mut cluster, case, .. } = scenario;
-        cluster.elect_leader();
-        cluster.check_convergence();
-        cluster.check_verdicts();
-        cluster.check_convergence();
-        cluster.check_active_versions();
-        cluster.check_admin_retries();
-        cluster.check_final_audit(&case.network);
-    });
+    for_each_seed(200, |seed| _ = check_promises(seed, 0));
+}
+
+#[test]
+fn every_promise_holds_while_hosts_are_replaced() {
+    let move_count = AtomicUsize::new(0);
+    for_each_seed(100, |seed| _ = move_count.fetch_add(check_promises(seed, 1 + seed as u32 % 2), Ordering::Relaxed));
+    assert!(move_count.into_inner() > 0, "no host was replaced");
 }
 
 #[test]
 fn no_confirmed_edit_is_lost_under_random_faults() {
     let batch_count = AtomicUsize::new(0);
     for_each_seed(60, |seed| {
-        let mut scenario = Scenario::new(seed);
+        let mut scenario = Scenario::new(seed, 0);
         for _ in 0..8 {
             scenario.cluster.leader.kills_leader_after_commit = scenario.cluster.rng.random_bool(0.2);
             for _ in 0..scenario.cluster.rng.random_range(1..6) {

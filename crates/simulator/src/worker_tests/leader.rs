@@ -30,8 +30,7 @@ pub(crate) fn place_routers(
     workers: impl Iterator<Item = WorkerId>,
     previous: &[WorkerId],
 ) -> Placement {
-    let addresses = workers.map(|worker| (worker, worker.to_string())).collect();
-    Placement::compute(&Topology::from(network), &addresses, |router| previous.get(router as usize).copied())
+    Placement::compute(&Topology::from(network), &workers.collect(), |router| previous.get(router as usize).copied())
 }
 
 impl Leader {
@@ -39,7 +38,9 @@ impl Leader {
     pub(crate) fn propose_version(&mut self, intent: Intent) -> (u64, u64) {
         let version = self.intents.keys().last().map_or(1, |&(version, _)| version + 1);
         let proposal = self.create_configuration(version, intent);
-        (version, self.directive.proposal.insert(proposal).epoch)
+        let epoch = self.directive.proposal.insert(proposal).epoch;
+        self.update_roster();
+        (version, epoch)
     }
 
     pub(crate) fn commit_proposal(&mut self) {
@@ -59,6 +60,26 @@ impl Leader {
     fn commit_configuration(&mut self, configuration: Configuration) {
         self.directive.confirmed.index += 1;
         self.directive.manifest = Some(Manifest { position: self.directive.confirmed, configuration });
+        self.update_roster();
+    }
+
+    /// Puts each shard on the worker of the same number. There is no standby.
+    fn update_roster(&mut self) {
+        let active = self.directive.manifest.iter().map(|manifest| &manifest.configuration);
+        let intents = active.chain(&self.directive.proposal).map(|of| &self.intents[&(of.version, of.epoch)]);
+        let shards = intents.flat_map(|intent| intent.placement.members.keys().copied());
+        let (hosts, addresses) = shards.map(|shard| ((shard, Host::new(shard)), (shard, shard.to_string()))).unzip();
+        if hosts != self.get_roster().hosts {
+            self.directive.confirmed.index += 1;
+            self.directive.roster = Some(Arc::new(Roster { position: self.directive.confirmed, hosts, addresses }));
+        }
+    }
+
+    /// Returns the directive that admits the sender of `status`.
+    pub(crate) fn admit_worker(&self, id: WorkerId, status: &WorkerStatus) -> Directive {
+        let assignment = self.get_roster().find_assignment(id);
+        let lease = assignment.map(|assignment| Lease { assignment, end_time: status.send_time + SILENCE_TIMEOUT });
+        Directive { admitted: Some(status.incarnation), lease, ..self.directive.clone() }
     }
 
     fn create_configuration(&mut self, version: u64, intent: Intent) -> Configuration {
@@ -90,13 +111,16 @@ impl ControlModel for Leader {
         self.intents[&(self.get_active().version, self.get_active().epoch)].clone()
     }
 
+    fn get_roster(&self) -> Roster {
+        self.directive.roster.as_deref().cloned().unwrap_or_default()
+    }
+
     fn handle_message(cluster: &mut Cluster, _: ControllerId, id: WorkerId, message: WorkerMessage) {
         cluster.leader.directive.sequence += 1;
         let reply = match &message {
             WorkerMessage::Status(status) => {
                 let relays = list_relays(&cluster.list_running(), id, |relay| relay.to_string());
-                let directive =
-                    Directive { admitted: Some(status.incarnation), relays, ..cluster.leader.directive.clone() };
+                let directive = Directive { relays, ..cluster.leader.admit_worker(id, status) };
                 Some(ControllerMessage::Directive(Box::new(directive)))
             }
             WorkerMessage::FetchChunk(request) => {

@@ -88,8 +88,9 @@ fn assert_sides_converged(cluster: &mut Cluster) {
         has_leader || stored.manifest.is_some()
     });
     cluster.assert_components(&serving, |cluster, worker| {
-        let active = cluster.disks[&worker].snapshot.state.get_active().unwrap();
-        (active.clone(), cluster.intents[&(active.version, active.epoch)].clone())
+        let state = &cluster.disks[&worker].snapshot.state;
+        let (active, roster) = (state.get_active().unwrap(), state.roster.as_deref().unwrap());
+        (active.clone(), cluster.intents[&(active.version, active.epoch)].clone(), roster.clone())
     });
 }
 

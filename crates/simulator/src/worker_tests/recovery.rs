@@ -24,22 +24,22 @@ fn an_old_disk_without_a_quorum_resumes_the_newest_manifest_of_its_peers() {
 }
 
 #[test]
-fn an_empty_or_marked_disk_without_a_quorum_is_confirmed_only_while_it_has_a_sponsor() {
-    for edit_disk in [|disk: &mut Disk| *disk = Disk::default(), |disk: &mut Disk| disk.is_marked_stopped = true] {
+fn an_empty_or_outdated_disk_without_a_quorum_is_confirmed_only_while_it_reaches_an_admitted_worker() {
+    for is_empty in [true, false] {
         let mut cluster = Cluster::start_converged();
         cluster.kill_worker(1);
         cluster.withdraw_prefix(0);
         cluster.run_seconds(2);
         cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
-        (1..=3).for_each(|worker| edit_disk(cluster.get_disk(worker)));
+        (1..=3).filter(|_| is_empty).for_each(|worker| *cluster.get_disk(worker) = Disk::default());
         (1..=3).for_each(|worker| cluster.start_worker(worker));
         cluster.run_seconds(6);
         cluster.assert_converged();
-        // The three must not sponsor each other, and the manifest from a peer must not make a disk usable.
+        assert!((1..=3).all(|worker| cluster.get_status(worker).is_version_confirmed));
+        // The three must not confirm each other, nor trust the manifest from a peer after a restart.
         cluster.partition_nodes(&[1, 2, 3], &[4]);
         for _ in 0..2 {
             cluster.run_seconds(3);
-            assert!((1..=3).all(|worker| cluster.get_status(worker).is_recovering));
             for _ in 0..100 {
                 assert!(!(1..=3).any(|worker| cluster.get_status(worker).is_version_confirmed));
                 cluster.run_for(FAILURE_TIMEOUT / 20);
@@ -51,7 +51,7 @@ fn an_empty_or_marked_disk_without_a_quorum_is_confirmed_only_while_it_has_a_spo
         cluster.cuts.clear();
         cluster.run_seconds(2);
         cluster.assert_converged();
-        assert!(cluster.get_status(1).has_quorum && !cluster.get_disk(1).is_marked_stopped);
+        assert!(cluster.get_status(1).has_quorum && cluster.get_status(1).is_version_confirmed);
     }
 }
 
@@ -78,10 +78,9 @@ fn restarted_workers_are_confirmed_only_while_they_reach_an_admitted_worker() {
 }
 
 #[test]
-fn workers_that_were_all_stopped_cleanly_converge_without_a_quorum() {
+fn workers_that_have_all_restarted_converge_without_a_quorum() {
     let mut cluster = Cluster::start_converged();
     cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
-    (1..=4).for_each(|worker| cluster.get_disk(worker).is_marked_stopped = true);
     (1..=4).for_each(|worker| cluster.start_worker(worker));
     cluster.run_seconds(90);
     let report = cluster.read_component(1, Query::Audit).unwrap();
@@ -108,7 +107,6 @@ fn stopped_workers_without_a_quorum_converge_on_their_newest_manifest() {
     cluster.withdraw_prefix(0);
     cluster.run_seconds(2);
     cluster.partition_nodes(&[1, 2, 3, 4], &[LEADER]);
-    (1..=3).for_each(|worker| cluster.get_disk(worker).is_marked_stopped = true);
     *cluster.get_disk(4) = Disk::default();
     (2..=4).for_each(|worker| cluster.kill_worker(worker));
     for worker in 1..=4 {
@@ -122,7 +120,7 @@ fn stopped_workers_without_a_quorum_converge_on_their_newest_manifest() {
 #[test]
 fn a_directive_from_before_a_pause_does_not_end_the_recovery() {
     let mut cluster = Cluster::start_converged();
-    let directive = Directive { admitted: Some(cluster.get_status(1).incarnation), ..cluster.leader.directive.clone() };
+    let directive = cluster.leader.admit_worker(1, cluster.get_status(1));
     cluster.pause_worker(1);
     cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::Directive(Box::new(directive))));
     cluster.withdraw_prefix(0);
@@ -186,12 +184,10 @@ fn a_side_that_has_a_manifest_but_not_its_blobs_continues_on_the_stored_one() {
     let mut cluster = Cluster::start_converged();
     let stored = cluster.leader.directive.manifest.clone();
     cluster.partition_nodes(&[LEADER, 1], &[2, 3, 4]);
-    cluster.get_disk(4).is_marked_stopped = true;
     (3..=4).for_each(|worker| cluster.start_worker(worker));
     cluster.withdraw_prefix(0);
     for worker in 2..=4 {
-        let directive =
-            Directive { admitted: Some(cluster.get_status(worker).incarnation), ..cluster.leader.directive.clone() };
+        let directive = cluster.leader.admit_worker(worker, cluster.get_status(worker));
         cluster.send_input(worker, Input::Controller(LEADER, ControllerMessage::Directive(Box::new(directive))));
     }
     cluster.run_seconds(6);
@@ -200,7 +196,7 @@ fn a_side_that_has_a_manifest_but_not_its_blobs_continues_on_the_stored_one() {
         cluster.assert_serving(&[2, 3, 4]);
         cluster.run_seconds(30);
     }
-    assert!(!cluster.get_status(4).has_quorum && cluster.get_disk(4).is_marked_stopped);
+    assert!(!cluster.get_status(4).has_quorum);
     cluster.leader.directive.manifest = newest;
     cluster.cuts.clear();
     cluster.run_seconds(3);
@@ -232,7 +228,7 @@ fn a_read_waits_until_the_admitted_worker_has_caught_up() {
     (1..=4).for_each(|worker| cluster.start_worker(worker));
     cluster.run_seconds(5);
     cluster.withdraw_prefix(0);
-    let directive = Directive { admitted: Some(cluster.get_status(1).incarnation), ..cluster.leader.directive.clone() };
+    let directive = cluster.leader.admit_worker(1, cluster.get_status(1));
     cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::Directive(Box::new(directive))));
     assert!(matches!(cluster.read_component(1, Query::Audit), Err(ReadError::NotConverged { .. })));
     assert!(cluster.get_status(1).has_quorum);

@@ -168,8 +168,8 @@ fn main() -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let (files, sources) = (NetworkFiles::read(&options.network)?, Sources::load(&options.policy)?);
     let (mut network, mut tables) = (files.parse()?, TableSet::default());
-    let addresses = (1..=options.worker_count).map(|id| (id, String::new())).collect();
-    let placement = Placement::compute(&Topology::from(&network), &addresses, |_| None);
+    let shards = (1..=options.worker_count).collect();
+    let placement = Placement::compute(&Topology::from(&network), &shards, |_| None);
     if options.scale > 1 {
         let policy = compile(&sources).map_err(|error| anyhow::anyhow!("{error}"))?;
         network = sample::sample_blocks(&files, Model::new(policy.into(), network)?, &placement, options.scale)?;
@@ -185,7 +185,7 @@ fn main() -> anyhow::Result<()> {
     let steps = options.steps.clone();
     let mut cluster =
         VirtualCluster { options, machines: BTreeMap::new(), tables, caches: Arc::default(), boot_count: 0 };
-    addresses.into_keys().for_each(|id| cluster.start_worker(id));
+    shards.into_iter().for_each(|id| cluster.start_worker(id));
     cluster.measure_step("empty tables")?;
     for step in steps {
         cluster.start_step(&step)?;

@@ -21,8 +21,6 @@ pub struct WorkerOptions {
     pub boot_id: u64,
     pub pid: u32,
     pub controllers: Vec<ControllerId>,
-    /// Whether the data directory had the stopped mark at the start.
-    pub is_marked_stopped: bool,
     pub heartbeat_interval: Duration,
     pub failure_timeout: Duration,
 }
@@ -82,11 +80,8 @@ pub enum Output {
     },
     /// Close the connection to the peer and drop what is queued for it.
     DisconnectPeer(WorkerId),
-    /// Replace the database's contents atomically and durably, then remove the stopped mark if requested.
-    Store {
-        snapshot: Box<Snapshot>,
-        clears_stopped_mark: bool,
-    },
+    /// Replace the database's contents atomically and durably.
+    Store(Box<Snapshot>),
     /// Pass to [`Routing`](crate::Routing), reliably and in order. The same holds for its outputs.
     Routing(RoutingInput),
     /// Pass to [`TaskRunner`](crate::TaskRunner).

@@ -5,6 +5,7 @@
 mod fetch;
 mod interface;
 mod jobs;
+mod leases;
 mod peers;
 mod reads;
 mod replica;
@@ -21,13 +22,13 @@ pub use replica::{DurableState, Snapshot};
 pub use session::Envelope;
 
 use self::{
-    fetch::Source, jobs::JobQueue, peers::Peers, reads::PendingRead, replica::Replica, session::Payload,
-    transfer::Transfers,
+    fetch::Source, jobs::JobQueue, leases::Leases, peers::Peers, reads::PendingRead, replica::Replica,
+    session::Payload, transfer::Transfers,
 };
 use crate::{RoutingInput, RoutingOutput, RoutingStatus, TableSet};
 use metaroute_protocol::{
-    ControllerId, ControllerMessage, Directive, HeldJobs, JobError, JobId, LogPosition, Relay, SILENCE_TIMEOUT,
-    STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus,
+    Assignment, ControllerId, ControllerMessage, Directive, HeldJobs, JobError, JobId, LogPosition, Relay,
+    SILENCE_TIMEOUT, STATUS_INTERVAL, ShardId, WorkerId, WorkerMessage, WorkerStatus,
 };
 
 /// The sender of the newest directive.
@@ -44,10 +45,10 @@ struct Leader {
 struct Admission {
     /// The newest manifest at the time of the admission, which must be stored first.
     required_position: Option<LogPosition>,
-    lease_deadline: Duration,
+    quorum_deadline: Duration,
 }
 
-/// The control state machine. Times are durations since any fixed instant of a monotonic clock.
+/// The control state machine. Times are durations since any fixed instant of a clock that also counts a suspend.
 #[derive(Debug)]
 pub struct Worker {
     options: WorkerOptions,
@@ -56,10 +57,12 @@ pub struct Worker {
     next_status_time: Duration,
     /// When a recovering worker stops waiting for a quorum.
     recovery_deadline: Duration,
-    /// `Some` while the worker hosts routes.
-    sponsor_depth: Option<u32>,
-    /// The last confirmation depth, and the time until which no greater one is accepted.
-    confirmation_limit: Option<(u32, Duration)>,
+    /// False while the worker is recovering.
+    is_serving: bool,
+    /// What the newest roster assigns to this worker, and what it will once this worker has replaced a host.
+    assignment: Option<Assignment>,
+    next_assignment: Option<Assignment>,
+    leases: Leases,
     leader: Option<Leader>,
     admission: Option<Admission>,
     replica: Replica,
@@ -68,9 +71,13 @@ pub struct Worker {
     jobs: JobQueue,
     reads: BTreeMap<u64, PendingRead>,
     read_count: u64,
+    /// The shard that routing has. At first, it has the number of the worker.
+    routing_shard: ShardId,
     /// The last tables sent to routing, and the number of `Configure` inputs sent.
     tables: TableSet,
     configure_count: u64,
+    /// The [`RoutingStatus::change_count`] from which routing reports on the current assignment.
+    assignment_change_count: u64,
     /// The last [`Directive::rebuild_id`] received, and the last one passed to routing.
     requested_rebuild_id: Option<u64>,
     applied_rebuild_id: Option<u64>,
@@ -89,8 +96,10 @@ impl Worker {
             next_tick_time: now,
             next_status_time: now,
             recovery_deadline: now + options.failure_timeout,
-            sponsor_depth: None,
-            confirmation_limit: None,
+            is_serving: false,
+            assignment: None,
+            next_assignment: None,
+            leases: Leases::default(),
             leader: None,
             admission: None,
             replica: Replica::new(snapshot),
@@ -99,8 +108,10 @@ impl Worker {
             jobs: JobQueue::default(),
             reads: BTreeMap::new(),
             read_count: 0,
+            routing_shard: options.id,
             tables: TableSet::default(),
             configure_count: 0,
+            assignment_change_count: 0,
             requested_rebuild_id: None,
             applied_rebuild_id: None,
             routing_status: RoutingStatus::default(),
@@ -155,8 +166,7 @@ impl Worker {
         if gap >= self.options.failure_timeout * 3 / 4 {
             tracing::warn!(?gap, "the process was paused");
             self.status.incarnation.wake_count += 1;
-            (self.admission, self.next_status_time) = (None, self.now);
-            self.peers.forget_confirmations();
+            self.next_status_time = self.now;
             self.start_recovery();
             self.reconcile_state();
         }
@@ -176,7 +186,7 @@ impl Worker {
                 let payload = self.peers.handle_envelope(self.now, peer, envelope);
                 return payload.is_some_and(|payload| self.handle_payload(peer, payload));
             }
-            Input::PeerDisconnected(peer) => self.peers.handle_disconnection(peer),
+            Input::PeerDisconnected(peer) => self.peers.handle_disconnection(self.now, peer),
             Input::PeerUnreachable(peer) => {
                 self.peers.handle_unreachable(self.now, peer);
                 self.transfers
@@ -207,16 +217,25 @@ impl Worker {
             Payload::Heartbeat(heartbeat) => {
                 if !self.has_quorum() {
                     self.replica.handle_deployment(heartbeat.deployment);
-                    if heartbeat.is_receiver_stopped {
-                        self.revoke_admission();
-                    }
                 }
+                heartbeat.stop_position.into_iter().for_each(|position| self.leases.handle_stop(position));
+                heartbeat
+                    .lease
+                    .into_iter()
+                    .for_each(|lease| self.leases.handle_peer_lease(self.now, lease, heartbeat.stored));
                 self.relay_api_tokens(peer, heartbeat.api_tokens);
-                return heartbeat.manifest.is_some_and(|manifest| self.replica.handle_manifest(self.now, *manifest));
+                let has_manifest =
+                    heartbeat.manifest.is_some_and(|manifest| self.replica.handle_manifest(self.now, manifest));
+                let has_roster = heartbeat.roster.is_some_and(|roster| self.replica.handle_roster(roster));
+                if has_roster {
+                    self.configure_peers();
+                }
+                return has_manifest || has_roster || self.status.is_version_confirmed != self.is_version_confirmed();
             }
             Payload::Table(message) => {
                 // The same queue as the session's state changes, to keep their order.
-                self.peers.outputs.push_back(Output::Routing(RoutingInput::Message(peer, message)));
+                let input = self.peers.get_shard(peer).map(|shard| RoutingInput::Message(shard, message));
+                self.peers.outputs.extend(input.map(Output::Routing));
                 return false;
             }
             Payload::ApiTokens(position, tokens) => self.replica.handle_api_tokens(position, tokens),
@@ -253,7 +272,9 @@ impl Worker {
             ControllerMessage::CancelJob(id) => self.cancel_jobs(|owner, job| (owner, job) == (controller, id)),
             ControllerMessage::Read { id, request } => self.start_read(Some(controller), id, request),
             ControllerMessage::ListMembers => {
-                let (position, addresses) = (self.replica.stored.get_position(), self.replica.list_members());
+                let position = self.replica.stored.get_position();
+                let addresses =
+                    self.replica.stored.roster.as_ref().map(|roster| roster.addresses.clone()).unwrap_or_default();
                 self.outputs.push_back(Output::Controller(controller, WorkerMessage::Members { position, addresses }));
             }
         }
@@ -283,7 +304,7 @@ impl Worker {
         self.replica.set_proposal(directive.proposal);
         self.requested_rebuild_id = directive.rebuild_id.or(self.requested_rebuild_id);
         self.replica.must_store_confirmed = directive.must_store_confirmed;
-        self.peers.stopped_workers = directive.stopped_workers;
+        self.peers.stopped_hosts = directive.stopped_hosts;
         let desired = &mut self.replica.desired;
         if directive.confirmed >= desired.confirmed {
             // Only an admission proves that the leader was not deposed, so an empty disk is no witness before one.
@@ -297,13 +318,18 @@ impl Worker {
         }
         desired.term = desired.term.max(directive.term);
         if directive.admitted == Some(self.status.incarnation) {
-            desired.admitted_boot_id = Some(self.options.boot_id);
+            if let Some(lease) = directive.lease {
+                self.leases.handle_leader_lease(self.now, lease, desired.get_position(), directive.confirmed);
+            }
             let required_position =
                 self.admission.take().map_or(desired.get_position(), |first| first.required_position);
             self.admission = Some(Admission {
                 required_position,
-                lease_deadline: self.now + SILENCE_TIMEOUT.max(self.options.failure_timeout),
+                quorum_deadline: self.now + SILENCE_TIMEOUT.max(self.options.failure_timeout),
             });
+        }
+        if directive.roster.is_some_and(|roster| self.replica.handle_roster(roster)) {
+            self.configure_peers();
         }
     }
 
@@ -311,20 +337,11 @@ impl Worker {
         self.outputs.extend(self.jobs.cancel_jobs(is_match).into_iter().map(Output::CancelTask));
     }
 
-    fn configure_peers(&mut self) {
-        self.status.member_count = self.replica.count_members(self.options.id);
-        let neighbors = self.replica.list_neighbors(self.options.id);
-        self.peers.configure(self.now, self.replica.stored.manifest.clone(), &neighbors);
-    }
-
     /// Takes every step toward the desired state that is possible now.
     fn reconcile_state(&mut self) {
         self.discard_unobtainable_manifest();
         self.transfer_blobs();
-        if let Some(snapshot) = self.replica.poll_write(self.now) {
-            let clears_stopped_mark = snapshot.state.admitted_boot_id == Some(self.options.boot_id);
-            self.outputs.push_back(Output::Store { snapshot: Box::new(snapshot), clears_stopped_mark });
-        }
+        self.outputs.extend(self.replica.poll_write(self.now).map(|snapshot| Output::Store(Box::new(snapshot))));
         self.peers.deployment = self.replica.get_deployment();
         self.update_serving();
         self.configure_routing();
@@ -333,7 +350,12 @@ impl Worker {
     }
 
     fn configure_routing(&mut self) {
-        let stored = Some(&self.replica.stored).filter(|_| self.is_serving());
+        let shard = self.peers.get_assignment().map(|assignment| assignment.shard);
+        if let Some(shard) = shard.filter(|&shard| shard != self.routing_shard) {
+            (self.routing_shard, self.tables) = (shard, TableSet::default());
+            self.outputs.push_back(Output::Routing(RoutingInput::ChangeShard(shard)));
+        }
+        let stored = shard.and(Some(&self.replica.stored));
         let active = stored.and_then(DurableState::get_active);
         let prepared = stored.and_then(|stored| stored.proposal.as_ref());
         let must_rebuild = self.applied_rebuild_id != self.requested_rebuild_id;
@@ -354,8 +376,9 @@ impl Worker {
         if self.jobs.mark_long_jobs(self.now) {
             self.send_held_jobs();
         }
-        let is_converging =
-            self.tables.active.is_some() && self.status.active.as_ref().is_none_or(|table| table.convergence.is_none());
+        let is_converging = self.assignment.is_some()
+            && self.tables.active.is_some()
+            && self.status.active.as_ref().is_none_or(|table| table.convergence.is_none());
         while let Some((id, task)) = self.jobs.poll_task(self.now, &self.replica.blobs, is_converging) {
             self.outputs.push_back(Output::StartTask(id, Box::new(task)));
         }
@@ -363,6 +386,12 @@ impl Worker {
 
     fn update_status(&mut self) {
         let RoutingStatus { change_count, mut active, mut prepared, error } = self.routing_status.clone();
+        let assignment = self.peers.get_assignment();
+        if assignment != self.status.assignment {
+            self.assignment_change_count = self.configure_count + self.peers.change_count;
+        }
+        // Routing may still report the tables of an earlier assignment.
+        let has_tables = assignment.is_some() && change_count >= self.assignment_change_count;
         // A convergence stands only if routing had seen every change of its configuration and its peers.
         if change_count != self.configure_count + self.peers.change_count {
             active.iter_mut().chain(&mut prepared).for_each(|table| table.convergence = None);
@@ -372,22 +401,28 @@ impl Worker {
             self.status.confirmed = self.replica.desired.confirmed;
         }
         let status = WorkerStatus {
-            is_recovering: !self.is_serving(),
+            assignment,
+            roster_position: self.replica.desired.roster.as_ref().map(|roster| roster.position),
+            connected_peers: self.peers.list_connected().map(|(id, _)| id).collect(),
+            is_recovering: !self.is_serving,
             has_quorum: self.has_quorum(),
-            is_version_confirmed: self.peers.is_version_confirmed(),
+            is_version_confirmed: self.is_version_confirmed(),
             stored: self.replica.stored.get_position(),
             stored_version: self.replica.get_stored_version(),
+            committed_version: self.replica.stored.get_active().map_or(0, |active| active.version),
             stored_epoch: self.replica.stored.get_active().map_or(0, |active| active.epoch),
             history_id: self.replica.desired.history_id,
             confirmed: self.replica.desired.confirmed,
             replaced_confirmed: self.replica.desired.replaced_confirmed,
             stored_confirmed: self.replica.stored.confirmed,
             term: self.replica.desired.term,
-            active: active.filter(|_| self.is_serving()),
-            prepared: prepared.filter(|_| self.is_serving()),
+            active: active.filter(|_| has_tables),
+            prepared: prepared.filter(|_| has_tables),
             error: self.replica.get_error().or(error),
             ..self.status
         };
+        // The next periodic status is soon enough for the sessions, which change in bursts.
+        self.status.connected_peers.clone_from(&status.connected_peers);
         if status != self.status {
             self.status = status;
             if let Some(leader) = &self.leader {
@@ -397,7 +432,7 @@ impl Worker {
     }
 
     fn send_status(&mut self, controller: ControllerId) {
-        self.status.sequence += 1;
+        (self.status.sequence, self.status.send_time) = (self.status.sequence + 1, self.now);
         self.outputs.push_back(Output::Controller(controller, WorkerMessage::Status(Box::new(self.status.clone()))));
     }
 

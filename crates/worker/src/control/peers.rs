@@ -1,12 +1,15 @@
 //! The sessions of one worker: which peers it needs, their heartbeats and their states.
+//!
+//! Sessions are between workers, and routing knows only shards. A session carries the routes of a shard only if its peer has
+//! the generation that the roster names.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::session::{Disposition, Heartbeat, Payload, Session, SessionEnd};
 use crate::{Envelope, Output, PeerMessage, PeerState, RoutingInput, TableMessage, WorkerOptions};
-use metaroute_protocol::{BlobId, LogPosition, Manifest, WorkerId};
+use metaroute_protocol::{Assignment, BlobId, Lease, LogPosition, Manifest, Roster, ShardId, WorkerId};
 
 /// With more peers than this, heartbeats take a large part of one core. Established sessions then get only
 /// [`MIN_HEARTBEATS_PER_TIMEOUT`].
@@ -24,10 +27,15 @@ struct Peer {
     /// Whether the peer's placement requires the session.
     is_requested: bool,
     stored: Option<LogPosition>,
-    confirmation_depth: Option<u32>,
-    sponsor_depth: Option<u32>,
-    /// When both depths expire, which is before the peer can time the session out.
-    sponsor_deadline: Duration,
+    roster_position: Option<LogPosition>,
+    /// What the peer hosts according to the local roster.
+    assignment: Option<Assignment>,
+    /// The unanswered [`Heartbeat::lease_request_time`].
+    lease_request_time: Option<Duration>,
+    /// When the last lease that the peer got from this worker ends at the latest.
+    lease_end_time: Duration,
+    /// Whether the session carries no routes, because a rollout skips the peer.
+    is_excluded: bool,
     /// The state that routing was last given.
     state: PeerState,
     /// The last periodic heartbeat, and its time.
@@ -50,16 +58,19 @@ pub(super) struct Peers {
     /// The stored manifest, which is passed to peers that lag.
     manifest: Option<Manifest>,
     peers: BTreeMap<WorkerId, Peer>,
-    /// What heartbeats offer.
-    pub(super) sponsor_depth: Option<u32>,
-    /// `Some` while the version is confirmed.
-    confirmation_depth: Option<u32>,
+    roster: Option<Arc<Roster>>,
+    /// The neighboring shards that have no host. They are down.
+    unhosted_shards: BTreeSet<ShardId>,
+    /// The end of the lease that the leader has granted to this worker, if that confirms its version.
+    pub(super) lease_end_time: Option<Duration>,
+    /// Whether the leader is preparing or activating a version.
+    pub(super) is_rolling_out: bool,
     /// The list of API tokens that heartbeats name.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
     /// The deployed version that heartbeats name.
     pub(super) deployment: (LogPosition, u64),
-    /// The workers that rollouts skip, as of the last directive.
-    pub(super) stopped_workers: Vec<WorkerId>,
+    /// From the last directive.
+    pub(super) stopped_hosts: BTreeMap<WorkerId, LogPosition>,
     /// The number of state changes passed to routing.
     pub(super) change_count: u64,
     pub(super) outputs: VecDeque<Output>,
@@ -72,14 +83,16 @@ impl Peers {
             failure_timeout: options.failure_timeout,
             next_heartbeat_time: Duration::ZERO,
             heal_deadline: None,
-            last_token: SessionEnd { boot_id: options.boot_id, counter: 0, is_serving: false },
+            last_token: SessionEnd { boot_id: options.boot_id, counter: 0, assignment: None },
             manifest: None,
             peers: BTreeMap::new(),
-            sponsor_depth: None,
-            confirmation_depth: None,
+            roster: None,
+            unhosted_shards: BTreeSet::new(),
+            lease_end_time: None,
+            is_rolling_out: false,
             api_tokens: None,
             deployment: Default::default(),
-            stopped_workers: Vec::new(),
+            stopped_hosts: BTreeMap::new(),
             change_count: 0,
             outputs: VecDeque::new(),
         }
@@ -90,85 +103,84 @@ impl Peers {
         self.peers.iter().filter(|(_, peer)| peer.session.is_established()).map(|(&id, peer)| (id, peer.stored))
     }
 
-    /// Lists the sponsor depth and the manifest position of each peer whose offer is current.
-    pub(super) fn list_sponsors(&self, now: Duration) -> impl Iterator<Item = (u32, Option<LogPosition>)> {
-        let peers = self.peers.values().filter(move |peer| now < peer.sponsor_deadline);
-        peers.filter_map(|peer| Some((peer.sponsor_depth?, peer.stored)))
-    }
-
     pub(super) fn get_address(&self, id: WorkerId) -> String {
         self.peers[&id].address.to_string()
     }
 
-    /// Lists the confirmation depth and the manifest position of each peer whose confirmation is current.
-    pub(super) fn list_confirmations(&self, now: Duration) -> impl Iterator<Item = (u32, Option<LogPosition>)> {
-        let peers = self.peers.values().filter(move |peer| now < peer.sponsor_deadline);
-        peers.filter_map(|peer| Some((peer.confirmation_depth?, peer.stored)))
+    /// Returns the shard of peer `id`, if routes are exchanged with it.
+    pub(super) fn get_shard(&self, id: WorkerId) -> Option<ShardId> {
+        let peer = self.peers.get(&id).filter(|peer| matches!(peer.state, PeerState::Up { .. }))?;
+        Some(peer.assignment?.shard)
     }
 
-    pub(super) fn get_confirmation_depth(&self) -> Option<u32> {
-        self.confirmation_depth
-    }
-
-    pub(super) fn is_version_confirmed(&self) -> bool {
-        self.confirmation_depth.is_some()
-    }
-
-    /// Announces a lost confirmation at once, because those of the peers may depend on it.
-    pub(super) fn set_confirmation_depth(&mut self, depth: Option<u32>) {
-        if std::mem::replace(&mut self.confirmation_depth, depth).is_some() && depth.is_none() {
-            self.list_ids().into_iter().for_each(|id| self.send_heartbeat(id));
-        }
-    }
-
-    /// Whether a reachable peer hosts routes by a confirmed version.
-    pub(super) fn has_confirmed_host(&self) -> bool {
-        self.peers.values().any(|peer| peer.confirmation_depth.is_some() && peer.state != PeerState::Down)
-    }
-
-    /// Call it after a pause, during which rollouts may have skipped this worker, and stopped workers may have returned.
-    pub(super) fn forget_confirmations(&mut self) {
-        self.confirmation_depth = None;
-        self.peers.values_mut().for_each(|peer| peer.confirmation_depth = None);
-        self.stopped_workers.clear();
-    }
-
-    /// Removes from `stopped_workers` each peer that a quorum has admitted.
-    pub(super) fn unmark_admitted_peers(&mut self) {
-        let is_admitted = |peer: &Peer| peer.confirmation_depth == Some(0);
-        self.stopped_workers.retain(|id| !self.peers.get(id).is_some_and(is_admitted));
-    }
-
-    /// Sets the stored manifest and the address of each neighbor, and announces both.
+    /// Sets the stored manifest, the roster and the neighbors of the local shard, and announces them.
     pub(super) fn configure(
         &mut self,
         now: Duration,
-        manifest: Option<Manifest>,
-        neighbors: &BTreeMap<WorkerId, String>,
+        (manifest, roster): (Option<Manifest>, Option<Arc<Roster>>),
+        neighbor_shards: BTreeSet<ShardId>,
     ) {
-        self.manifest = manifest;
-        for (&id, address) in neighbors {
-            self.add_peer(now, id, address);
+        (self.manifest, self.roster) = (manifest, roster.clone());
+        let roster = roster.unwrap_or_default();
+        let unhosted_shards =
+            neighbor_shards.iter().copied().filter(|shard| !roster.hosts.contains_key(shard)).collect();
+        let previous = std::mem::replace(&mut self.unhosted_shards, unhosted_shards);
+        (&previous - &self.unhosted_shards)
+            .into_iter()
+            .for_each(|shard| self.notify_routing(shard, PeerState::Connecting));
+        for id in self.list_ids() {
+            let assignment = roster.find_assignment(id);
+            if self.peers[&id].assignment != assignment {
+                self.set_state(id, PeerState::Connecting);
+                let peer = self.get_peer(id);
+                (peer.assignment, peer.is_silent) = (assignment, false);
+                self.restart_session(now, id);
+            }
+        }
+        (&self.unhosted_shards - &previous).into_iter().for_each(|shard| self.notify_routing(shard, PeerState::Down));
+
+        let neighbors = BTreeSet::from_iter(neighbor_shards.into_iter().filter_map(|shard| roster.get_worker(shard)));
+        for &id in &neighbors {
+            self.add_peer(now, id, &roster.addresses[&id]);
         }
         for (id, peer) in &mut self.peers {
-            peer.is_neighbor = neighbors.contains_key(id);
+            peer.is_neighbor = neighbors.contains(id);
         }
         self.next_heartbeat_time = now;
         self.handle_tick(now);
     }
 
-    /// Restarts every session with a token that says `is_serving`.
-    pub(super) fn set_serving(&mut self, now: Duration, is_serving: bool) {
-        self.last_token.is_serving = is_serving;
+    /// Returns the shard whose routes the sessions carry.
+    pub(super) fn get_assignment(&self) -> Option<Assignment> {
+        self.last_token.assignment
+    }
+
+    /// Restarts every session with a token that has `assignment`.
+    pub(super) fn restart_sessions(&mut self, now: Duration, assignment: Option<Assignment>) {
+        self.last_token.assignment = assignment;
         for id in self.list_ids() {
-            // After a pause, the silence of a peer says nothing about the peer.
-            let token = self.issue_token();
-            self.get_peer(id).session = Session::new(token, now);
-            if !is_serving || self.peers[&id].state != PeerState::Down {
+            if assignment.is_none() || self.peers[&id].state != PeerState::Down {
                 self.set_state(id, PeerState::Connecting);
             }
-            self.send_heartbeat(id);
+            // After a pause, the silence of a peer says nothing about the peer.
+            self.restart_session(now, id);
         }
+    }
+
+    /// A stopped host that runs without a quorum cannot acknowledge a version, so its links are down during a rollout. They
+    /// stay up until its lease from this worker has ended.
+    pub(super) fn exclude_stopped_hosts(&mut self, now: Duration) {
+        let must_exclude = |id, peer: &Peer| self.is_skipped(id) && now >= peer.lease_end_time;
+        let changed = self.peers.iter().filter(|&(&id, peer)| peer.is_excluded != must_exclude(id, peer));
+        for id in Vec::from_iter(changed.map(|(&id, _)| id)) {
+            self.get_peer(id).is_excluded ^= true;
+            self.set_state(id, PeerState::Down);
+            self.restart_session(now, id);
+        }
+    }
+
+    fn is_skipped(&self, id: WorkerId) -> bool {
+        self.is_rolling_out && self.stopped_hosts.contains_key(&id)
     }
 
     /// Expires sessions, removes those that neither end needs, and sends heartbeats.
@@ -188,7 +200,7 @@ impl Peers {
             }
             let is_unused = !self.peers[&id].is_neighbor && !self.peers[&id].is_requested;
             if is_unused || !self.peers[&id].session.is_established() {
-                self.send_heartbeat(id);
+                self.send_heartbeat(now, id);
             } else if is_due {
                 self.send_periodic_heartbeat(now, id);
                 if self.peers[&id].session.has_lag(now, self.failure_timeout / KEEPALIVE_LAG_DIVISOR) {
@@ -204,13 +216,12 @@ impl Peers {
     }
 
     pub(super) fn handle_unreachable(&mut self, now: Duration, id: WorkerId) {
-        let token = self.issue_token();
+        let token = self.issue_token(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if peer.is_neighbor && peer.state != PeerState::Down {
             tracing::warn!(peer = id, "peer is unreachable");
         }
-        (peer.session, peer.is_requested, peer.sponsor_depth) = (Session::new(token, now), false, None);
-        peer.confirmation_depth = None;
+        (peer.session, peer.is_requested, peer.lease_request_time) = (Session::new(token, now), false, None);
         if !(peer.is_silent && self.is_healing(now)) {
             self.set_state(id, PeerState::Down);
         }
@@ -230,16 +241,18 @@ impl Peers {
         }
     }
 
-    pub(super) fn handle_disconnection(&mut self, id: WorkerId) {
+    pub(super) fn handle_disconnection(&mut self, now: Duration, id: WorkerId) {
         if self.peers.contains_key(&id) {
             self.reset_session(id);
-            self.send_heartbeat(id);
+            self.send_heartbeat(now, id);
         }
     }
 
     /// Returns the payload if it is the next one of an established session.
     pub(super) fn handle_envelope(&mut self, now: Duration, id: WorkerId, envelope: Envelope) -> Option<Payload> {
-        if let Payload::Heartbeat(Heartbeat { address: Some(address), .. }) = &envelope.payload {
+        if let Payload::Heartbeat(heartbeat) = &envelope.payload
+            && let Some(address) = &heartbeat.address
+        {
             self.add_peer(now, id, address);
         }
         let mut disposition = self.peers.get_mut(&id)?.session.handle_envelope(now, &envelope);
@@ -250,26 +263,21 @@ impl Peers {
         if disposition == Disposition::Duplicate {
             return None;
         }
-        let (sponsor_timeout, peer) = (self.failure_timeout / 2, self.get_peer(id));
+        let peer = self.get_peer(id);
         if let Payload::Heartbeat(heartbeat) = &envelope.payload {
             (peer.is_requested, peer.stored) = (heartbeat.address.is_some(), heartbeat.stored);
-            peer.sponsor_depth = heartbeat.sponsor_depth;
-            // A heartbeat of an earlier session may have waited in a socket throughout a pause.
-            if peer.session.is_established() || heartbeat.confirmation_depth.is_none() {
-                peer.confirmation_depth = heartbeat.confirmation_depth;
-            }
+            peer.roster_position = heartbeat.roster_position;
+            // The time belongs to the process at the other end of this session.
+            peer.lease_request_time = heartbeat.lease_request_time.filter(|_| disposition == Disposition::Deliver);
         }
-        if disposition == Disposition::Deliver {
-            peer.sponsor_deadline = peer.session.progress_time() + sponsor_timeout;
-        }
-        if let Some(state) = peer.session.get_peer_state() {
+        if let Some(state) = peer.session.get_peer_state(peer.assignment.filter(|_| !peer.is_excluded)) {
             if std::mem::take(&mut peer.is_silent) {
                 self.await_silent_peers(now);
             }
             self.set_state(id, state);
         }
         if disposition == Disposition::Handshake {
-            self.send_heartbeat(id);
+            self.send_heartbeat(now, id);
         }
         (disposition == Disposition::Deliver).then_some(envelope.payload)
     }
@@ -282,40 +290,62 @@ impl Peers {
     }
 
     /// Sends `message` unless routing computed it for an earlier session.
-    pub(super) fn send_table_message(&mut self, id: WorkerId, session: u64, message: TableMessage) {
-        if self.peers.get(&id).is_some_and(|peer| peer.state == PeerState::Up { session }) {
-            self.get_peer(id).has_traffic = true;
+    pub(super) fn send_table_message(&mut self, shard: ShardId, session: u64, message: TableMessage) {
+        if let Some(id) = self.roster.as_ref().and_then(|roster| roster.get_worker(shard))
+            && let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.state == PeerState::Up { session })
+        {
+            peer.has_traffic = true;
             self.transmit_payload(id, Payload::Table(message));
         }
     }
 
-    fn create_heartbeat(&self, id: WorkerId) -> Heartbeat {
-        let peer = &self.peers[&id];
+    /// Answers the request of peer `id` with a part of this worker's lease. It ends before the session can time out, and no
+    /// rollout can skip the peer until then.
+    fn grant_lease(&mut self, now: Duration, id: WorkerId) -> Option<Lease> {
+        let (request_time, assignment) = (self.get_peer(id).lease_request_time.take()?, self.peers[&id].assignment?);
+        if self.is_skipped(id) || self.roster.as_ref()?.hosts[&assignment.shard].successor.is_some() {
+            return None;
+        }
+        let duration = self.lease_end_time?.checked_sub(now)?.min(self.failure_timeout / 2);
+        self.get_peer(id).lease_end_time = now + duration;
+        Some(Lease { assignment, end_time: request_time + duration })
+    }
+
+    fn create_heartbeat(&mut self, now: Duration, id: WorkerId) -> Heartbeat {
+        let (lease, peer) = (self.grant_lease(now, id), &self.peers[&id]);
         let stored = self.manifest.as_ref().map(|manifest| manifest.position);
+        let roster_position = self.roster.as_ref().map(|roster| roster.position);
+        let needs_lease = self.lease_end_time.is_none_or(|end_time| end_time < now + self.failure_timeout / 2);
         Heartbeat {
             address: peer.is_neighbor.then(|| self.address.clone()),
             api_tokens: self.api_tokens,
             deployment: self.deployment,
-            is_receiver_stopped: self.stopped_workers.contains(&id),
+            stop_position: self.stopped_hosts.get(&id).copied(),
             stored,
-            confirmation_depth: self.confirmation_depth,
-            sponsor_depth: self.sponsor_depth,
-            manifest: self.manifest.as_ref().filter(|_| peer.stored < stored).cloned().map(Box::new),
+            roster_position,
+            lease_request_time: needs_lease.then_some(now),
+            lease,
+            manifest: self.manifest.clone().filter(|_| peer.stored < stored),
+            roster: self
+                .roster
+                .clone()
+                .filter(|_| peer.session.is_established() && peer.roster_position < roster_position),
         }
     }
 
-    fn send_heartbeat(&mut self, id: WorkerId) {
+    fn send_heartbeat(&mut self, now: Duration, id: WorkerId) {
         self.get_peer(id).last_heartbeat = None;
-        self.transmit_payload(id, Payload::Heartbeat(self.create_heartbeat(id)));
+        let heartbeat = self.create_heartbeat(now, id);
+        self.transmit_payload(id, Payload::Heartbeat(Box::new(heartbeat)));
     }
 
     /// Every message acknowledges, so those of routing replace an unchanged heartbeat, for at most one failure timeout.
     fn send_periodic_heartbeat(&mut self, now: Duration, id: WorkerId) {
-        let (heartbeat, max_age, peer) = (self.create_heartbeat(id), self.failure_timeout, self.get_peer(id));
+        let (heartbeat, max_age, peer) = (self.create_heartbeat(now, id), self.failure_timeout, self.get_peer(id));
         let is_repeat = |(last, time): &(Heartbeat, Duration)| *last == heartbeat && now < *time + max_age;
         if !(std::mem::take(&mut peer.has_traffic) && peer.last_heartbeat.as_ref().is_some_and(is_repeat)) {
             peer.last_heartbeat = Some((heartbeat.clone(), now));
-            self.transmit_payload(id, Payload::Heartbeat(heartbeat));
+            self.transmit_payload(id, Payload::Heartbeat(Box::new(heartbeat)));
         }
     }
 
@@ -332,7 +362,7 @@ impl Peers {
                 peer.address = address.into();
             }
         } else {
-            let (address, session) = (address.into(), Session::new(self.issue_token(), now));
+            let (address, session) = (address.into(), Session::new(self.issue_token(id), now));
             let state = PeerState::Connecting;
             self.peers.insert(
                 id,
@@ -342,9 +372,11 @@ impl Peers {
                     is_neighbor: false,
                     is_requested: false,
                     stored: None,
-                    confirmation_depth: None,
-                    sponsor_depth: None,
-                    sponsor_deadline: now,
+                    roster_position: None,
+                    assignment: self.roster.as_ref().and_then(|roster| roster.find_assignment(id)),
+                    lease_request_time: None,
+                    lease_end_time: now,
+                    is_excluded: false,
                     state,
                     last_heartbeat: None,
                     has_traffic: false,
@@ -354,24 +386,40 @@ impl Peers {
         }
     }
 
+    /// Starts a new session with a whole failure timeout.
+    fn restart_session(&mut self, now: Duration, id: WorkerId) {
+        let (token, peer) = (self.issue_token(id), self.get_peer(id));
+        (peer.session, peer.lease_request_time) = (Session::new(token, now), None);
+        self.send_heartbeat(now, id);
+    }
+
     fn reset_session(&mut self, id: WorkerId) {
-        let token = self.issue_token();
-        self.get_peer(id).session.reset(token);
+        let (token, peer) = (self.issue_token(id), self.get_peer(id));
+        peer.session.reset(token);
+        peer.lease_request_time = None;
         if self.peers[&id].state != PeerState::Down {
             self.set_state(id, PeerState::Connecting);
         }
     }
 
     fn set_state(&mut self, id: WorkerId, state: PeerState) {
-        if std::mem::replace(&mut self.get_peer(id).state, state) != state {
-            self.change_count += 1;
-            self.outputs.push_back(Output::Routing(RoutingInput::PeerState(id, state)));
+        let peer = self.get_peer(id);
+        if std::mem::replace(&mut peer.state, state) != state
+            && let Some(Assignment { shard, .. }) = peer.assignment
+        {
+            self.notify_routing(shard, state);
         }
     }
 
-    fn issue_token(&mut self) -> SessionEnd {
+    fn notify_routing(&mut self, shard: ShardId, state: PeerState) {
+        self.change_count += 1;
+        self.outputs.push_back(Output::Routing(RoutingInput::PeerState(shard, state)));
+    }
+
+    fn issue_token(&mut self, id: WorkerId) -> SessionEnd {
         self.last_token.counter += 1;
-        self.last_token
+        let is_excluded = self.peers.get(&id).is_some_and(|peer| peer.is_excluded);
+        SessionEnd { assignment: self.last_token.assignment.filter(|_| !is_excluded), ..self.last_token }
     }
 
     fn list_ids(&self) -> Vec<WorkerId> {

@@ -30,23 +30,28 @@ impl Worker {
             id,
             deadline: self.now.saturating_add(request.timeout),
             return_deadline: request.query.accepts_previous_state().then_some(self.now + RETURN_TIMEOUT),
-            has_quorum: self.has_quorum() || !self.is_serving(),
-            is_version_confirmed: self.peers.is_version_confirmed() || !self.is_serving(),
+            has_quorum: self.has_quorum() || !self.is_serving,
+            is_version_confirmed: self.is_version_confirmed() || !self.is_serving,
             request,
             is_deferred: false,
         };
         if self.reads.len() >= MAX_READ_COUNT {
             return self.send_read_result(read, Err(ReadError::Busy));
         }
-        if self.replica.stored.manifest.is_some() && self.status.member_count == 0 {
+        if self.is_unassigned() {
             return self.send_read_result(read, Err(ReadError::NotMember(self.options.id)));
         }
         // A controller can ask another worker, whereas a local client has chosen this one.
-        if controller.is_some() && !self.is_serving() {
+        if controller.is_some() && !self.is_serving {
             return self.send_read_result(read, Err(ReadError::Recovering));
         }
         self.read_count += 1;
         self.dispatch_read(self.read_count, read);
+    }
+
+    /// Whether the worker is known to host no shard.
+    fn is_unassigned(&self) -> bool {
+        self.replica.desired.roster.is_some() && self.assignment.is_none()
     }
 
     fn dispatch_read(&mut self, number: u64, read: PendingRead) {
@@ -61,11 +66,18 @@ impl Worker {
 
     pub(super) fn finish_read(&mut self, number: u64, result: Result<Box<LocalReport>, ReadError>) {
         let Some(read) = self.reads.remove(&number) else { return };
-        let mut result = if self.is_serving() { result } else { Err(ReadError::Recovering) };
+        let mut result = match result {
+            _ if self.is_unassigned() => Err(ReadError::NotMember(self.options.id)),
+            _ if !self.is_serving => Err(ReadError::Recovering),
+            // Routing names the shard.
+            Err(ReadError::NotMember(_)) => Err(ReadError::NotMember(self.options.id)),
+            result => result,
+        };
         if let Ok(local) = &mut result {
+            local.roster = self.replica.desired.roster.clone().unwrap_or_default();
             // A controller checks the version itself.
             local.report.is_version_unconfirmed =
-                read.controller.is_none() && !(read.is_version_confirmed && self.peers.is_version_confirmed());
+                read.controller.is_none() && !(read.is_version_confirmed && self.is_version_confirmed());
             // A read that started before the admission may have missed what the quorum had committed.
             local.report.has_quorum = read.has_quorum && self.has_quorum();
             if local.report.has_quorum && local.report.is_version_unconfirmed {
@@ -78,7 +90,7 @@ impl Worker {
 
     /// Repeats the deferred reads, unless the worker is still catching up with its quorum.
     fn repeat_deferred_reads(&mut self) {
-        let (has_quorum, is_version_confirmed) = (self.has_quorum(), self.peers.is_version_confirmed());
+        let (has_quorum, is_version_confirmed) = (self.has_quorum(), self.is_version_confirmed());
         if has_quorum && !is_version_confirmed {
             return;
         }
@@ -97,7 +109,7 @@ impl Worker {
             }
         }
         let version = self.replica.stored.get_active().map_or(0, |active| active.version);
-        let expired = self.reads.iter().filter(|(_, read)| read.deadline <= self.now);
+        let expired = self.reads.iter().filter(|(_, read)| read.deadline <= self.now || self.is_unassigned());
         for number in expired.map(|(&number, _)| number).collect::<Vec<_>>() {
             self.outputs.push_back(Output::Routing(RoutingInput::CancelRead(number)));
             self.finish_read(number, Err(ReadError::NotConverged { version }));

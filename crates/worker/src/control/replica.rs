@@ -1,10 +1,11 @@
 //! The worker's copy of the committed state. Nothing is applied or acknowledged before it is stored.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_protocol::{
-    Blob, BlobId, BlobStore, Configuration, HistoryId, LogPosition, Manifest, Placement, WorkerId,
+    Blob, BlobId, BlobStore, Configuration, HistoryId, LogPosition, Manifest, Placement, Roster, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -20,13 +21,13 @@ pub struct DurableState {
     pub deployed_version: u64,
     pub confirmed: LogPosition,
     pub term: u64,
-    /// The last process on this disk that a quorum admitted. Without one the disk counts as empty.
-    pub admitted_boot_id: Option<u64>,
     /// A version that an abort or a restore removed from this disk, while it is the highest ever stored; otherwise 0.
     pub discarded_version: u64,
     pub history_id: Option<HistoryId>,
     /// The value of `confirmed` that a peer has replaced since the last directive. A new disk keeps it until it is admitted.
     pub replaced_confirmed: Option<LogPosition>,
+    /// A new one applies before it is stored, so that a worker with a full disk is fenced too.
+    pub roster: Option<Arc<Roster>>,
 }
 
 impl DurableState {
@@ -114,14 +115,24 @@ impl Replica {
         is_newer
     }
 
+    /// Adopts `roster` if it is newer than any known, and returns whether it is.
+    pub(super) fn handle_roster(&mut self, roster: Arc<Roster>) -> bool {
+        let is_newer = self.desired.roster.as_ref().is_none_or(|known| roster.position > known.position);
+        if is_newer {
+            self.desired.roster = Some(roster);
+        }
+        is_newer
+    }
+
     /// Returns to the stored state if a blob of the desired manifest is missing, and returns whether it did.
     pub(super) fn discard_incomplete_manifest(&mut self) -> bool {
         let is_incomplete = self.writing.is_none()
             && self.desired.get_active().is_some_and(|active| !active.list_blobs().all(|id| self.blobs.contains(id)));
         if is_incomplete {
-            let DurableState { confirmed, tokens, term, history_id, replaced_confirmed, .. } = self.desired;
-            (self.desired, self.lag_start) =
-                (DurableState { confirmed, tokens, term, history_id, replaced_confirmed, ..self.stored.clone() }, None);
+            let DurableState { manifest, proposal, deployed_version, discarded_version, .. } = self.stored.clone();
+            self.desired =
+                DurableState { manifest, proposal, deployed_version, discarded_version, ..self.desired.clone() };
+            self.lag_start = None;
         }
         is_incomplete
     }
@@ -208,34 +219,15 @@ impl Replica {
         }
     }
 
-    /// Returns the stored placements: the committed one first.
-    pub(super) fn list_placements(&self) -> impl Iterator<Item = Placement> {
+    /// Lists the neighbors of `shard` in the stored placements.
+    pub(super) fn list_neighbors(&self, shard: ShardId) -> BTreeSet<ShardId> {
         let configurations = self.stored.get_active().into_iter().chain(&self.stored.proposal);
         // Routing decodes the same blob, and reports the error if it is malformed.
-        configurations.filter_map(|configuration| self.blobs.decode(configuration.placement).ok())
-    }
-
-    /// Returns the number of workers in the committed placement, or 0 if `worker` is not among them.
-    pub(super) fn count_members(&self, worker: WorkerId) -> usize {
-        let placement = self.stored.get_active().and(self.list_placements().next());
-        placement
-            .filter(|placement| placement.members.contains_key(&worker))
-            .map_or(0, |placement| placement.members.len())
-    }
-
-    /// Returns the address of each worker in the stored manifest.
-    pub(super) fn list_members(&self) -> BTreeMap<WorkerId, String> {
-        let placement = self.stored.get_active().and(self.list_placements().next()).unwrap_or_default();
-        placement.members.into_iter().map(|(id, member)| (id, member.address)).collect()
-    }
-
-    /// Returns the address of each neighbor of `worker` in the stored placements.
-    pub(super) fn list_neighbors(&self, worker: WorkerId) -> BTreeMap<WorkerId, String> {
-        let mut addresses = BTreeMap::new();
-        for Placement { members, .. } in self.list_placements() {
-            let neighbors = members.get(&worker).into_iter().flat_map(|member| &member.neighbors);
-            addresses.extend(neighbors.map(|neighbor| (*neighbor, members[neighbor].address.clone())));
-        }
-        addresses
+        let placements =
+            configurations.filter_map(|configuration| self.blobs.decode::<Placement>(configuration.placement).ok());
+        placements
+            .filter_map(|mut placement| placement.members.remove(&shard))
+            .flat_map(|member| member.neighbors)
+            .collect()
     }
 }

@@ -1,128 +1,74 @@
-//! When a worker may host routes.
+//! When a worker hosts routes, and of which shard.
 //!
-//! No version is deployed without a registered worker, so such a worker always has the deployed version. Rollouts may
-//! skip a worker whose disk is empty or marked as stopped, or that a peer reports as stopped.
-//! Until a quorum admits it, it drops its routes when it loses the chain
-//! of sessions that connects it to a registered worker. The next worker in that chain is its *sponsor*, and the length of the
-//! chain its *sponsor depth*: 0 for a registered worker. The depth never grows while a worker serves, so that workers
-//! cannot sponsor each other in a cycle.
-//!
-//! Any worker may have been marked as stopped while it was down or paused, without its peers knowing. So its version is
-//! confirmed only while a chain of sessions connects it to an incarnation that a quorum has admitted. The length of that chain
-//! is its *confirmation depth*. It grows only after a failure timeout without a confirmation, which likewise prevents cycles.
+//! After a start or a pause, a worker first catches up with a quorum, or else with its peers. Whether its version is then
+//! confirmed is a separate question: see [`leases`](super::leases).
 
+use super::leases::LeaseContext;
 use crate::Worker;
 
 /// A worker that cannot store a newer manifest within this many failure timeouts stops delaying its peers.
 const MAX_CATCH_UP_FACTOR: u32 = 4;
-/// The depth of a worker that needs a sponsor and hosts routes without one. It sponsors no peer.
-const UNSPONSORED_DEPTH: u32 = u32::MAX;
 
 impl Worker {
-    pub(super) fn is_serving(&self) -> bool {
-        self.sponsor_depth.is_some()
-    }
-
     pub(super) fn has_quorum(&self) -> bool {
-        self.admission.as_ref().is_some_and(|admission| self.now < admission.lease_deadline)
+        self.admission.as_ref().is_some_and(|admission| self.now < admission.quorum_deadline)
     }
 
-    /// Starts or stops hosting routes if the conditions have changed.
+    pub(super) fn is_version_confirmed(&self) -> bool {
+        self.leases.is_version_confirmed(self.get_lease_context())
+    }
+
+    fn get_lease_context(&self) -> LeaseContext {
+        LeaseContext {
+            now: self.now,
+            assignment: self.assignment,
+            stored_position: self.replica.stored.get_position(),
+            has_standbys: self.replica.desired.roster.as_ref().is_none_or(|roster| roster.has_standbys()),
+        }
+    }
+
+    /// Applies the newest roster and the stored placements. A successor dials no peer, so it only builds its tables.
+    pub(super) fn configure_peers(&mut self) {
+        let (roster, id) = (self.replica.desired.roster.clone(), self.options.id);
+        self.assignment = roster.as_ref().and_then(|roster| roster.find_assignment(id));
+        self.next_assignment = roster.as_ref().and_then(|roster| roster.find_next_assignment(id));
+        self.update_serving();
+        let neighbors = self.assignment.map(|assignment| self.replica.list_neighbors(assignment.shard));
+        self.peers.configure(self.now, (self.replica.stored.manifest.clone(), roster), neighbors.unwrap_or_default());
+    }
+
+    /// Starts or stops hosting routes if the conditions have changed, and tells the sessions what they may offer.
     pub(super) fn update_serving(&mut self) {
-        let previous = self.sponsor_depth;
-        self.sponsor_depth = self.select_sponsor_depth();
-        let sponsored_depth = self.sponsor_depth.filter(|&depth| depth != UNSPONSORED_DEPTH);
-        let confirmation_depth = self.select_confirmation_depth(sponsored_depth.is_some());
-        if let Some(depth) = confirmation_depth {
-            self.confirmation_limit = Some((depth, self.now + self.options.failure_timeout));
-        }
-        self.peers.set_confirmation_depth(confirmation_depth);
-        self.peers.sponsor_depth = sponsored_depth.filter(|_| self.can_sponsor());
-        if !self.has_quorum() {
-            self.peers.unmark_admitted_peers();
-        }
-        match (previous, self.sponsor_depth) {
-            (Some(1..), None) => self.start_recovery(),
-            (Some(0), None) | (None, Some(_)) => self.restart_sessions(),
-            _ => {}
-        }
-    }
-
-    /// Makes this worker need a sponsor until a quorum admits it again, because a peer has reported it as stopped.
-    pub(super) fn revoke_admission(&mut self) {
-        (self.admission, self.replica.desired.admitted_boot_id) = (None, None);
-        if self.sponsor_depth == Some(0) {
-            self.start_recovery();
-        }
-    }
-
-    /// Drops the routes, and waits for a quorum for one failure timeout.
-    pub(super) fn start_recovery(&mut self) {
-        (self.sponsor_depth, self.peers.sponsor_depth) = (None, None);
-        self.recovery_deadline = self.now + self.options.failure_timeout;
-        self.restart_sessions();
-    }
-
-    fn restart_sessions(&mut self) {
-        let (is_serving, has_quorum) = (self.is_serving(), self.has_quorum());
-        tracing::info!(is_serving, has_quorum, sponsor_depth = self.sponsor_depth, "serving state changed");
-        self.peers.set_serving(self.now, is_serving);
-    }
-
-    /// Returns `None` if a rollout may have skipped this worker.
-    fn select_confirmation_depth(&self, is_sponsored: bool) -> Option<u32> {
-        let (position, current_depth) = (self.replica.stored.get_position(), self.peers.get_confirmation_depth());
-        if self.admission.as_ref().is_some_and(|admission| position >= admission.required_position) {
-            return Some(0);
-        }
-        if !is_sponsored && self.replica.desired.admitted_boot_id != Some(self.options.boot_id) {
-            return None;
-        }
-        if current_depth == Some(0) {
-            return Some(0);
-        }
-        let limit = self.confirmation_limit.filter(|&(_, deadline)| self.now < deadline);
-        // Only a worker that is confirmed already may lag behind its peer.
-        let offers = self.peers.list_confirmations(self.now);
-        let depths = offers.filter(|&(_, stored)| current_depth.is_some() || stored <= position);
-        depths.map(|(depth, _)| depth + 1).min().filter(|&depth| limit.is_none_or(|(max_depth, _)| depth <= max_depth))
-    }
-
-    /// Returns `None` if the worker must not host routes.
-    fn select_sponsor_depth(&self) -> Option<u32> {
-        let stored = &self.replica.stored;
-        if self.replica.is_stale(self.now, self.options.failure_timeout * MAX_CATCH_UP_FACTOR) {
-            return None;
-        }
-        let mut sponsors = self.peers.list_sponsors(self.now);
-        let is_disk_usable = |boot_id| boot_id == self.options.boot_id || !self.options.is_marked_stopped;
-        let admitted_boot_id = self.replica.desired.admitted_boot_id.and(stored.admitted_boot_id);
-        let has_caught_up = stored.manifest.is_some() && stored.manifest == self.replica.desired.manifest;
-        match (self.sponsor_depth, &self.admission) {
-            (Some(0), _) => Some(0),
-            (_, Some(admission)) if stored.get_position() >= admission.required_position => Some(0),
-            (Some(UNSPONSORED_DEPTH), _) => self.find_sponsor(),
-            (Some(depth), _) => sponsors.any(|(other, _)| other < depth).then_some(depth),
-            (None, Some(_)) => None,
-            _ if self.now < self.recovery_deadline || !has_caught_up => None,
-            _ if admitted_boot_id.is_some_and(is_disk_usable) => Some(0),
-            _ => self.find_sponsor(),
-        }
-    }
-
-    /// Returns the least depth that a peer offers. A confirmed peer without an offer is in a rollout, which this worker must
-    /// not block, or has a newer manifest.
-    fn find_sponsor(&self) -> Option<u32> {
-        let own_position = self.replica.stored.get_position();
-        let sponsors = self.peers.list_sponsors(self.now).filter(|&(_, position)| position == own_position);
-        let depth = sponsors.map(|(depth, _)| depth + 1).min();
-        depth.or((!self.peers.has_confirmed_host()).then_some(UNSPONSORED_DEPTH))
-    }
-
-    /// A rollout cannot get the acknowledgment of a sponsored worker, so that worker must be down until it ends.
-    fn can_sponsor(&self) -> bool {
+        self.is_serving = self.can_serve();
         let desired = &self.replica.desired;
         let is_activating = desired.get_active().is_some_and(|active| active.version > desired.deployed_version);
-        self.status.member_count > 0 && !(self.has_quorum() && (desired.proposal.is_some() || is_activating))
+        self.peers.is_rolling_out = self.has_quorum() && (desired.proposal.is_some() || is_activating);
+        self.peers.lease_end_time = self.leases.get_leader_lease_end(self.get_lease_context());
+        let assignment = self.assignment.or(self.next_assignment).filter(|_| self.is_serving);
+        if assignment != self.peers.get_assignment() {
+            tracing::info!(?assignment, has_quorum = self.has_quorum(), "serving state changed");
+            self.peers.restart_sessions(self.now, assignment);
+        }
+        self.peers.exclude_stopped_hosts(self.now);
+    }
+
+    /// Drops the routes and the leases, and waits for a quorum for one failure timeout.
+    pub(super) fn start_recovery(&mut self) {
+        (self.is_serving, self.admission, self.leases) = (false, None, Default::default());
+        self.recovery_deadline = self.now + self.options.failure_timeout;
+        self.peers.lease_end_time = None;
+        self.peers.restart_sessions(self.now, None);
+    }
+
+    fn can_serve(&self) -> bool {
+        let (stored, desired) = (&self.replica.stored, &self.replica.desired);
+        match &self.admission {
+            _ if self.replica.is_stale(self.now, self.options.failure_timeout * MAX_CATCH_UP_FACTOR) => false,
+            _ if self.is_serving => true,
+            Some(admission) => stored.get_position() >= admission.required_position,
+            None => {
+                self.now >= self.recovery_deadline && stored.manifest.is_some() && stored.manifest == desired.manifest
+            }
+        }
     }
 }

@@ -5,9 +5,10 @@
 //! Only echoes count as signs of life, so a one-way cut or a peer that stops reading fails on both ends. While messages
 //! wait in a queue, keepalives overtake them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_protocol::{Blob, BlobId, Lane, LogPosition, Manifest};
+use metaroute_protocol::{Assignment, Blob, BlobId, Lane, Lease, LogPosition, Manifest, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::{PeerState, TableMessage};
@@ -20,8 +21,8 @@ const MAX_LAG_FACTOR: u32 = 8;
 pub(super) struct SessionEnd {
     pub(super) boot_id: u64,
     pub(super) counter: u64,
-    /// Whether the worker hosts routes. It is part of the token so that both ends see a change at the same message.
-    pub(super) is_serving: bool,
+    /// The shard whose routes the worker exchanges. It is part of the token so that both ends see a change at the same message.
+    pub(super) assignment: Option<Assignment>,
 }
 
 /// A message of a session. The transport may lose, duplicate or reorder envelopes.
@@ -51,7 +52,7 @@ impl Envelope {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Payload {
-    Heartbeat(Heartbeat),
+    Heartbeat(Box<Heartbeat>),
     Keepalive,
     Table(TableMessage),
     /// The API tokens as of a log position, for a peer whose heartbeat names an older list.
@@ -63,18 +64,22 @@ pub(super) struct Heartbeat {
     /// The sender's address, if its placement makes the two workers neighbors. The receiver may not know that yet.
     pub(super) address: Option<String>,
     pub(super) stored: Option<LogPosition>,
-    /// The sender's confirmation depth, if its version is confirmed.
-    pub(super) confirmation_depth: Option<u32>,
+    /// The position of the sender's roster.
+    pub(super) roster_position: Option<LogPosition>,
+    /// The time on the sender's clock, if it needs a lease.
+    pub(super) lease_request_time: Option<Duration>,
+    /// The answer to the receiver's last request. It takes effect once the receiver's manifest has reached `stored`.
+    pub(super) lease: Option<Lease>,
     /// The deployed version, after the log position at which it was current.
     pub(super) deployment: (LogPosition, u64),
-    /// Whether the sender's last directive says that rollouts skip the receiver.
-    pub(super) is_receiver_stopped: bool,
+    /// The entry since which rollouts skip the receiver, if the sender's last directive has one.
+    pub(super) stop_position: Option<LogPosition>,
     /// The sender's list of API tokens, and the log position at which it was current.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
-    /// The sender's sponsor depth, if the receiver may host routes on its authority.
-    pub(super) sponsor_depth: Option<u32>,
     /// The sender's manifest, if the receiver's is older.
-    pub(super) manifest: Option<Box<Manifest>>,
+    pub(super) manifest: Option<Manifest>,
+    /// The sender's roster, if the receiver's is older.
+    pub(super) roster: Option<Arc<Roster>>,
 }
 
 /// What an envelope means for a session.
@@ -131,14 +136,11 @@ impl Session {
         self.is_established
     }
 
-    pub(super) fn progress_time(&self) -> Duration {
-        self.progress_time
-    }
-
-    /// Returns the state that the handshake determined, if it has completed.
-    pub(super) fn get_peer_state(&self) -> Option<PeerState> {
+    /// Returns the state of a peer that should have `expected`, if the handshake has completed.
+    pub(super) fn get_peer_state(&self, expected: Option<Assignment>) -> Option<PeerState> {
         let remote = self.remote.filter(|_| self.is_established)?;
-        Some(if remote.is_serving { PeerState::Up { session: self.local.counter } } else { PeerState::Down })
+        let is_up = expected.is_some() && remote.assignment == expected;
+        Some(if is_up { PeerState::Up { session: self.local.counter } } else { PeerState::Down })
     }
 
     pub(super) fn has_expired(&self, now: Duration, timeout: Duration) -> bool {

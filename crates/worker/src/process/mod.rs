@@ -13,8 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_transport::{ClusterConfig, DataDirectory, NodeId, Role, wait_for_termination};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Mutex, mpsc, watch};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 
 use self::reader::{ReadReply, Reader};
 use self::{compute::Compute, connections::Connections, metrics::METRICS, storage::Storage};
@@ -48,7 +49,6 @@ async fn run_until_terminated(
         boot_id: directory.boot_id(),
         pid: std::process::id(),
         controllers: config.get_nodes(Role::Controller).map(|node| node.id.number).collect(),
-        is_marked_stopped: directory.is_marked_stopped(),
         heartbeat_interval: config.settings.heartbeat_interval(),
         failure_timeout: config.settings.failure_timeout(),
     };
@@ -61,7 +61,7 @@ async fn run_until_terminated(
         compute: Compute::start(&config, &options, caches.clone(), inputs.clone())?,
         snapshot: watch::Sender::new(snapshot.clone()),
         tokens: watch::Sender::new(snapshot.state.tokens.and_then(|id| snapshot.blobs.get(id))),
-        worker: Worker::new(Duration::ZERO, options, snapshot),
+        worker: Worker::new(read_boot_time(), options, snapshot),
         status: watch::Sender::new(WorkerStatus { is_recovering: true, ..WorkerStatus::default() }),
         storage: Arc::new(Mutex::new(storage)),
         replies: BTreeMap::new(),
@@ -83,7 +83,13 @@ async fn run_until_terminated(
         result = metaroute_api::serve_worker(&config, id, reader) => result?,
         () = process.handle_inputs(&mut input_queue, read_queue) => {}
     }
-    process.shut_down().await
+    process.shut_down().await;
+    Ok(())
+}
+
+/// Unlike `Instant`, this clock counts a suspend of the machine, so a lease cannot outlast one.
+fn read_boot_time() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the time since the boot is positive")
 }
 
 struct Process {
@@ -106,10 +112,9 @@ impl Process {
         inputs: &mut mpsc::Receiver<Input>,
         mut reads: mpsc::Receiver<(ReadRequest, ReadReply)>,
     ) {
-        let start_time = Instant::now();
         for input_index in 0.. {
             let input = tokio::select! {
-                () = sleep_until(start_time + self.worker.poll_timeout()) => Input::Timeout,
+                () = sleep(self.worker.poll_timeout().saturating_sub(read_boot_time())) => Input::Timeout,
                 Some(input) = inputs.recv() => input,
                 Some((request, reply)) = reads.recv() => {
                     self.replies.insert(input_index, reply);
@@ -120,7 +125,7 @@ impl Process {
                 self.compute.finish_task(id);
             }
             let is_stored = matches!(input, Input::Stored(Ok(())));
-            self.worker.handle_input(start_time.elapsed(), input);
+            self.worker.handle_input(read_boot_time(), input);
             if is_stored {
                 self.snapshot.send_replace(self.worker.get_snapshot());
             }
@@ -142,7 +147,7 @@ impl Process {
             Output::Controller(controller, message) => self.connections.send_to_controller(controller, message),
             Output::Peer { peer, address, message } => self.connections.send_to_peer(peer, address, message),
             Output::DisconnectPeer(peer) => self.connections.disconnect_peer(peer),
-            Output::Store { snapshot, clears_stopped_mark } => self.start_write(snapshot, clears_stopped_mark).await,
+            Output::Store(snapshot) => self.start_write(snapshot).await,
             Output::Routing(input) => self.compute.send_to_routing(input),
             Output::StartTask(id, task) => self.compute.start_task(id, task),
             Output::CancelTask(id) => self.compute.cancel_task(id),
@@ -152,14 +157,11 @@ impl Process {
     }
 
     /// Never waits, because the worker requests a write only after the result of the previous one.
-    async fn start_write(&self, snapshot: Box<Snapshot>, clears_stopped_mark: bool) {
+    async fn start_write(&self, snapshot: Box<Snapshot>) {
         let mut storage = self.storage.clone().lock_owned().await;
-        let (directory, inputs) = (self.directory.clone(), self.inputs.clone());
+        let inputs = self.inputs.clone();
         tokio::task::spawn_blocking(move || {
-            let mut result = METRICS.store_seconds.observe_closure_duration(|| storage.write_snapshot(&snapshot));
-            if result.is_ok() && clears_stopped_mark {
-                result = directory.clear_stopped_mark().map_err(Into::into);
-            }
+            let result = METRICS.store_seconds.observe_closure_duration(|| storage.write_snapshot(&snapshot));
             drop(storage);
             if let Err(error) = &result {
                 tracing::error!("{error:#}");
@@ -169,12 +171,10 @@ impl Process {
         });
     }
 
-    async fn shut_down(&self) -> anyhow::Result<()> {
-        // A write in progress could remove the mark.
+    async fn shut_down(&self) {
+        // A write in progress finishes first.
         let _storage = self.storage.lock().await;
-        self.directory.mark_stopped()?;
         timeout(SHUTDOWN_TIMEOUT, self.connections.announce_stop(self.directory.boot_id())).await.ok();
         tracing::info!("stopped");
-        Ok(())
     }
 }

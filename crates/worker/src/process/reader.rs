@@ -41,7 +41,7 @@ impl Reader {
         Ok(*result.await.unwrap_or(Err(ReadError::Recovering))?)
     }
 
-    /// Lists every worker if `component` says which are connected, and only this one otherwise.
+    /// Lists every host if `component` says which are connected, and only this one otherwise.
     fn build_status(&self, component: Option<LocalReport>) -> anyhow::Result<Status> {
         let (local, Snapshot { state, blobs }) = (self.status.borrow().clone(), self.snapshot.borrow().clone());
         let node_state = if local.is_recovering { NodeState::Recovering } else { NodeState::Up };
@@ -61,20 +61,26 @@ impl Reader {
         if let Some(active) = state.get_active() {
             let placement: Placement = blobs.decode(active.placement)?;
             let network = self.caches.networks.load_network(&active.network, &blobs)?;
-            if !placement.members.contains_key(&self.id.number) {
-                let error = ReadError::NotMember(self.id.number).to_string();
+            let roster = state.roster.clone().unwrap_or_default();
+            if !roster.addresses.contains_key(&self.id.number) {
+                let error = format!("{} was evicted, or has not been added to the cluster", self.id);
                 nodes.entry(self.id.number).and_modify(|node| node.error = Some(error));
             }
             if let Some(LocalReport { report, .. }) = &component {
-                for (&worker, member) in placement.members.iter().filter(|&(&worker, _)| worker != self.id.number) {
-                    let version = report.connectivity.members.contains(&worker).then_some(report.version);
+                for (shard, host) in roster.hosts.iter().filter(|(_, host)| host.worker != self.id.number) {
+                    let version = report.connectivity.members.contains(shard).then_some(report.version);
                     let node_state = if version.is_some() { NodeState::Up } else { NodeState::Unreachable };
-                    let node = NodeStatus::new(&self.config, NodeId::worker(worker), node_state);
-                    nodes.insert(worker, NodeStatus { version, address: member.address.clone(), ..node });
+                    let node = NodeStatus::new(&self.config, NodeId::worker(host.worker), node_state);
+                    nodes.insert(
+                        host.worker,
+                        NodeStatus { version, address: roster.addresses[&host.worker].clone(), ..node },
+                    );
                 }
             }
-            for (router, owner) in (0..).zip(placement.owners) {
-                nodes.entry(owner).and_modify(|node| node.routers.push(network.get_router_name(router).to_owned()));
+            for (router, shard) in (0..).zip(placement.owners) {
+                if let Some(node) = roster.get_worker(shard).and_then(|worker| nodes.get_mut(&worker)) {
+                    node.routers.push(network.get_router_name(router).to_owned());
+                }
             }
             (status.committed_version, status.deployed_version) =
                 (active.version, state.deployed_version.min(active.version));
@@ -106,7 +112,9 @@ impl NetworkReader for Reader {
 
     async fn get_status(&self) -> ApiResult<Status> {
         let is_converged = self.status.borrow().active.as_ref().is_some_and(|table| table.convergence.is_some());
-        let local = if is_converged { self.read_component(Query::Totals, MEMBERSHIP_TIMEOUT).await.ok() } else { None };
+        // Even a read that fails makes the worker look at its clock, and so at its lease.
+        let timeout = if is_converged { MEMBERSHIP_TIMEOUT } else { Duration::ZERO };
+        let local = self.read_component(Query::Totals, timeout).await.ok();
         let reader = self.clone();
         let task = tokio::task::spawn_blocking(move || reader.build_status(local));
         task.await.map_err(ApiError::internal)?.map_err(ApiError::internal)

@@ -3,9 +3,10 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use metaroute_protocol::{Blob, encode_value};
+use metaroute_protocol::{Blob, Roster, encode_value};
 use metaroute_transport::{
     IncompatibleDatabase, begin_durable_write, catch_database_panic, has_database_content, load_database,
     open_verified_database,
@@ -16,9 +17,9 @@ use crate::{DurableState, Snapshot};
 
 const FILE_NAME: &str = "worker.redb";
 /// Version 2 added trees. A blob of version 1 is one leaf, so no data is converted. Version 3 appended three fields to the
-/// state.
-const FORMAT_VERSION: u32 = 3;
-/// The encoded default values of those fields.
+/// state. Version 4 has the roster, and no longer the last admitted process.
+const FORMAT_VERSION: u32 = 4;
+/// The encoded default values of the fields that version 3 appended.
 const FORMAT_3_FIELDS: &[u8] = &[0; 3];
 /// The format version and a postcard-encoded [`DurableState`].
 const STATE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("state");
@@ -63,8 +64,11 @@ impl Storage {
             (1..=FORMAT_VERSION).contains(&format_version),
             IncompatibleDatabase(format!("the format version is {format_version}, expected 1 to {FORMAT_VERSION}"))
         );
-        let missing_fields = if format_version < 3 { FORMAT_3_FIELDS } else { &[] };
-        let state: DurableState = postcard::from_bytes(&[bytes, missing_fields].concat())?;
+        let mut state = match format_version {
+            ..3 => decode_format_3(&[bytes, FORMAT_3_FIELDS].concat())?,
+            3 => decode_format_3(bytes)?,
+            _ => postcard::from_bytes(bytes)?,
+        };
         let table = transaction.open_table(BLOBS)?;
         let mut blobs = Vec::new();
         for id in state.list_blobs() {
@@ -73,6 +77,11 @@ impl Storage {
                 Some(table.get(node.get_hash()).map_err(|error| result = Err(error)).ok()??.value().to_vec())
             });
             blobs.push(result.map(|()| blob)?.with_context(|| format!("blob {id:?} is missing or corrupt"))?);
+        }
+        if let Some(manifest) = state.manifest.as_ref().filter(|_| format_version < 4) {
+            let placement = blobs.iter().find(|blob| blob.id() == manifest.configuration.placement);
+            let roster = Roster::from_old_placement(manifest.position, placement.context("the placement is missing")?)?;
+            state.roster = Some(Arc::new(roster));
         }
         Ok(Snapshot { blobs: blobs.into_iter().collect(), state })
     }
@@ -93,6 +102,32 @@ impl Storage {
         self.database = Some(database);
         Ok(())
     }
+}
+
+fn decode_format_3(bytes: &[u8]) -> postcard::Result<DurableState> {
+    let (manifest, proposal, tokens, deployed_version, confirmed, term, _admitted_boot_id, appended): (
+        _,
+        _,
+        _,
+        _,
+        _,
+        _,
+        Option<u64>,
+        _,
+    ) = postcard::from_bytes(bytes)?;
+    let (discarded_version, history_id, replaced_confirmed) = appended;
+    Ok(DurableState {
+        manifest,
+        proposal,
+        tokens,
+        deployed_version,
+        confirmed,
+        term,
+        discarded_version,
+        history_id,
+        replaced_confirmed,
+        roster: None,
+    })
 }
 
 fn sync_parent_directory(path: &Path) -> std::io::Result<()> {
@@ -201,7 +236,7 @@ mod tests {
         let error = open_after_edit(|transaction, _| {
             transaction.open_table(STATE).unwrap().insert((), (FORMAT_VERSION + 1, &[][..])).unwrap();
         });
-        assert!(error.contains("the format version is 4, expected 1 to 3"), "{error}");
+        assert!(error.contains("the format version is 5, expected 1 to 4"), "{error}");
     }
 
     #[test]

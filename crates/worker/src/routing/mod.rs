@@ -25,7 +25,7 @@ use self::{message::Body, peer_sessions::PeerSessions, reads::Reads, table::Vers
 use crate::Caches;
 use metaroute_policy::catch_panic;
 use metaroute_protocol::{
-    BlobStore, CompiledReference, Configuration, LocalReport, ReadError, ReadRequest, TableStatus, WorkerId,
+    BlobStore, CompiledReference, Configuration, LocalReport, ReadError, ReadRequest, ShardId, TableStatus, WorkerId,
 };
 
 /// The stored configurations to run, with their blobs.
@@ -44,6 +44,8 @@ pub enum RoutingInput {
     Configure(Box<TableSet>),
     /// As `Configure`, but discards all routes and models. Both tables are compiled and converged again.
     Rebuild(Box<TableSet>),
+    /// The worker now hosts this shard. Its tables are dropped, and a `Configure` follows.
+    ChangeShard(ShardId),
     PeerState(WorkerId, PeerState),
     Message(WorkerId, TableMessage),
     Read(u64, ReadRequest),
@@ -116,6 +118,7 @@ impl Routing {
                 self.change_count += 1;
                 self.pending_tables = Some(table_set);
             }
+            RoutingInput::ChangeShard(shard) => (self.sessions.local, self.active, self.prepared) = (shard, None, None),
             RoutingInput::PeerState(peer, state) => {
                 self.change_count += 1;
                 self.sessions.set_state(peer, state);

@@ -190,9 +190,10 @@ impl Reads {
             } else if let Some((report, state)) = report.zip(read.state) {
                 self.requests.remove(&key.1);
                 let (network, placement) = (state.network.clone(), state.placement.clone());
-                sessions
-                    .outputs
-                    .push_back(RoutingOutput::Read(key.1, Ok(Box::new(LocalReport { report, network, placement }))));
+                sessions.outputs.push_back(RoutingOutput::Read(
+                    key.1,
+                    Ok(Box::new(LocalReport { report, network, placement, roster: Arc::default() })),
+                ));
             }
         }
     }

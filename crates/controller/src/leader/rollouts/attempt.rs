@@ -7,7 +7,7 @@ use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
 use metaroute_policy::catch_panic;
-use metaroute_protocol::{Blob, Configuration, Verdict, VerdictState, WorkerId};
+use metaroute_protocol::{Blob, Configuration, ShardId, Verdict, VerdictState};
 
 use super::resolve_task::ResolveOutput;
 use super::{Action, Context, Proposal, ResolveTask, Resolved};
@@ -55,8 +55,8 @@ pub(super) struct Attempt {
     pub(super) wait_reason: WaitReason,
     /// What a batch last waited for while this rollout was queued, unless a version has been deployed since.
     pub(super) batch_wait_message: Option<String>,
-    /// The workers to which the inventory of `plan` assigns no new routers.
-    pub(super) stopped_workers: Vec<WorkerId>,
+    /// The shards to which the inventory of `plan` assigns no new routers.
+    pub(super) stopped_workers: Vec<ShardId>,
 }
 
 impl Attempt {
@@ -266,8 +266,10 @@ impl Attempt {
     }
 }
 
-/// The first inventory is spread over all workers, because no later rollout of a policy moves routers.
-fn list_stopped_workers(state: &State) -> Vec<WorkerId> {
+/// Lists the shards whose host is stopped, and the numbers of new shards whose worker would be. The first inventory is spread
+/// over all workers, because no later rollout of a policy moves routers.
+fn list_stopped_workers(state: &State) -> Vec<ShardId> {
     let workers = state.workers.iter().filter(|(_, record)| record.is_stopped && state.get_active().is_some());
-    workers.map(|(&id, _)| id).collect()
+    let get_shard = |id| state.fleet.find_shard(id).or(Some(id).filter(|id| !state.fleet.hosts.contains_key(id)));
+    workers.filter_map(|(&id, _)| get_shard(id)).collect()
 }

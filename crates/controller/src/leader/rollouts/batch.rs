@@ -210,7 +210,8 @@ fn create_proposal(context: &Context, rollout: &Rollout, attempt: &Attempt) -> P
     let old_ids = committed.map(|blob| Some(blobs.insert(blob?)));
     let pairs = old_ids.into_iter().zip([configuration.sources, configuration.network.inventory]);
     let patches = pairs.filter_map(|(old, new)| blobs.insert_patch(old?, new)).collect();
-    Proposal { configuration, blobs, patches, reservation_position: context.position, start_time: context.now }
+    let shards = intent.placement.members.keys().copied().collect();
+    Proposal { configuration, blobs, patches, shards, reservation_position: context.position, start_time: context.now }
 }
 
 /// Returns the report of the prepared tables, once they are acknowledged and agree with the dry run of `attempt`.
@@ -230,7 +231,7 @@ fn check_prepared_tables(
         )));
     }
     let (actual, expected) = (&phase.forwarding_digest, &verdict.report.phases[0].forwarding_digest);
-    if actual != expected && context.state.workers.values().all(|record| !record.is_stopped) {
+    if actual != expected && context.state.list_stopped_hosts().is_empty() {
         return Err(Interruption::Fail(format!(
             "the prepared tables have digest {actual}, but the dry run has {expected}"
         )));

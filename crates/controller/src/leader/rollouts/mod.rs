@@ -18,10 +18,10 @@ use std::time::Duration;
 use attempt::Attempt;
 use metaroute_analysis::JobOutput;
 use metaroute_api::ApiResult;
-use metaroute_protocol::{BlobStore, Configuration, LogPosition, PatchReference, Verdict};
+use metaroute_protocol::{BlobStore, Configuration, LogPosition, PatchReference, ShardId, Verdict};
 pub use resolve_task::{ResolveTask, Resolved};
 
-use super::acknowledgments::{WaitReason, WorkerView};
+use super::acknowledgments::{HostView, WaitReason};
 use super::{Intent, JobPlan, LeaderOptions};
 use crate::state::{Change, Rollout, State};
 
@@ -34,7 +34,7 @@ pub(super) struct Context<'a> {
     pub(super) intent: Option<&'a Arc<Intent>>,
     /// The committed configuration that workers were last given.
     pub(super) published: Option<&'a Configuration>,
-    pub(super) workers: &'a [WorkerView<'a>],
+    pub(super) workers: &'a [HostView<'a>],
     /// Why the running network may have wrong routes, from which no version may be derived.
     pub(super) mismatch: Option<&'a str>,
     /// False while a command is outstanding.
@@ -56,9 +56,18 @@ pub(super) struct Proposal {
     pub(super) blobs: BlobStore,
     /// Each turns a committed blob into a proposed one, and is among `blobs`.
     pub(super) patches: Vec<PatchReference>,
+    /// Of the proposed placement.
+    pub(super) shards: Vec<ShardId>,
     /// An entry at which the version number was reserved.
     reservation_position: LogPosition,
     start_time: Duration,
+}
+
+impl Proposal {
+    /// Workers get the proposal only then, because they count a shard without a host as down.
+    pub(super) fn has_hosts(&self, state: &State) -> bool {
+        self.shards.iter().all(|shard| state.fleet.hosts.contains_key(shard))
+    }
 }
 
 #[derive(Clone, Default)]

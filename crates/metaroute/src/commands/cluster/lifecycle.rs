@@ -30,6 +30,9 @@ pub(crate) struct UpArguments {
     /// The number of workers of a new cluster [default: 8]
     #[arg(long, value_name = "N", requires = "network", value_parser = clap::value_parser!(u32).range(WORKER_COUNT_RANGE))]
     workers: Option<u32>,
+    /// How many of those get no routers, so that they can replace one that fails [default: none of up to 32 workers]
+    #[arg(long, value_name = "N", requires = "network")]
+    standbys: Option<u32>,
     /// Compute threads for each node of a new cluster [default: one for each core, or fewer with over 8 workers]
     #[arg(long, value_name = "N", requires = "network")]
     threads: Option<NonZeroUsize>,
@@ -103,6 +106,11 @@ impl UpArguments {
             let worker_count = self.workers.unwrap_or(DEFAULT_WORKER_COUNT);
             let mut settings = choose_local_settings(worker_count);
             settings.thread_count = self.threads.or(settings.thread_count);
+            settings.standby_count = self.standbys.unwrap_or_default();
+            ensure!(
+                settings.standby_count < worker_count,
+                "--standbys must be less than the number of workers ({worker_count})"
+            );
             return create_local_cluster(&self.data_dir, worker_count, settings);
         }
         let config = ClusterConfig::load(&self.data_dir)?;
@@ -141,6 +149,7 @@ pub(super) fn choose_local_settings(worker_count: u32) -> Settings {
         election_timeout_ms: factor * defaults.election_timeout_ms,
         connect_timeout_ms: factor * defaults.connect_timeout_ms,
         thread_count: NonZeroUsize::new(thread_count as usize).filter(|_| thread_count < core_count),
+        ..defaults
     }
 }
 

@@ -6,16 +6,17 @@ use super::{
 };
 use crate::output::{ExitStatus, Output, replace_controls};
 use itertools::Itertools;
-use metaroute_api::{NodeState, NodeStatus, Outage, RolloutStatus, Status};
+use metaroute_api::{FaultyWorker, FleetStatus, NodeState, NodeStatus, Outage, Replacement, RolloutStatus, Status};
 use metaroute_transport::Role;
 
 /// In a larger cluster, the table omits the healthy workers.
 const MAX_LISTED_NODE_COUNT: usize = 40;
+const MAX_LISTED_REPLACEMENT_COUNT: usize = 3;
 pub(super) const NO_QUORUM_NOTE: &str =
     "The answering node reaches no quorum of controllers, so a newer version may exist.\n";
 
 pub(super) const UNCONFIRMED_VERSION: &str =
-    "the worker has heard from no quorum since it started or was paused, so a rollout may have skipped it";
+    "the worker is a standby or has no lease from a quorum, so a rollout may have skipped it";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -53,6 +54,7 @@ pub(super) fn render_summary(status: &Status) -> String {
         (false, false) => "Network: incomplete\n",
     };
     text += &render_outage(&status.outage);
+    text.extend(status.fleet.iter().map(render_fleet));
     if !status.has_quorum {
         text += NO_QUORUM_NOTE;
     }
@@ -64,6 +66,30 @@ pub(super) fn render_summary(status: &Status) -> String {
         text += &format!("Events in force: {}\n", summarize_list(&status.events));
     }
     replace_controls(&text)
+}
+
+fn render_fleet(fleet: &FleetStatus) -> String {
+    let mut text = String::new();
+    if fleet.standby_count > 0 {
+        text += &format!("Standbys: {} of {} available\n", fleet.available_standby_count, fleet.standby_count);
+    }
+    if !fleet.faulty_workers.is_empty() {
+        let describe = |FaultyWorker { id, fault, is_host, successor }: &FaultyWorker| match (successor, is_host) {
+            (Some(successor), _) => format!("{id} ({fault}; {successor} is taking over)"),
+            (None, true) => format!("{id} ({fault})"),
+            (None, false) => format!("{id} ({fault}; no routers)"),
+        };
+        let workers = fleet.faulty_workers.iter().sorted_by_key(|worker| !worker.is_host).map(describe).collect_vec();
+        text += &format!("Faulty workers: {}\n", summarize_list(&workers));
+    }
+    if fleet.is_partitioned && fleet.standby_count > 0 {
+        text += "Too many workers with routers are silent, as in a partition, so none is replaced.\n";
+    }
+    for Replacement { time, worker, successor, fault } in fleet.replacements.iter().tail(MAX_LISTED_REPLACEMENT_COUNT) {
+        text += &format!("Replaced {worker} ({fault}) with {successor} at {time:.0}\n");
+    }
+    text.extend(fleet.rollout_blocker.iter().map(|reason| format!("Rollouts are blocked: {reason}\n")));
+    text
 }
 
 /// One line for each kind of thing that is missing.

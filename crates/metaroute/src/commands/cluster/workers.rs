@@ -29,6 +29,9 @@ impl ClusterArguments {
 pub(crate) struct AddArguments {
     /// A worker on another machine, from `cluster set-host` [default: start a new worker on this machine]
     id: Option<NodeId>,
+    /// Give the worker no routers, so that it can replace one that fails
+    #[arg(long)]
+    standby: bool,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -51,8 +54,9 @@ impl AddArguments {
         launcher.detach_nodes();
         let (id, router_count) = (node.id, result?);
         let report = json!({ "id": id, "router_count": router_count });
-        output.print_change_report(&report, "the worker is added", || {
-            format!("Added {id}, which hosts {router_count} routers.")
+        output.print_change_report(&report, "the worker is added", || match router_count {
+            0 => format!("Added {id} as a standby."),
+            _ => format!("Added {id}, which hosts {router_count} routers."),
         });
         Ok(ExitStatus::Success)
     }
@@ -60,7 +64,11 @@ impl AddArguments {
     /// Returns the worker's number of routers once it is up.
     fn admit_worker(&self, client: Client, node: &NodeConfig, launcher: &mut Launcher) -> anyhow::Result<usize> {
         let (id, timeout) = (node.id, self.cluster.timeout);
-        let action = WorkerAction::Add { address: node.address.clone(), api_address: node.api_address.clone() };
+        let action = WorkerAction::Add {
+            address: node.address.clone(),
+            api_address: node.api_address.clone(),
+            is_standby: self.standby,
+        };
         client.change_worker(&WorkerRequest { id, action, timeout })?;
         loop {
             launcher.check_processes()?;

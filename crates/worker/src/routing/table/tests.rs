@@ -14,8 +14,7 @@ fn create_sources(extension: &str) -> metaroute_policy::Sources {
 fn create_tables() -> Box<TableSet> {
     let network = Network::from_csv("name\na\nb", "router,neighbor\na,b", "prefix,router\n10.0.0.0/8,a\n11.0.0.0/8,b");
     let (network, mut blobs) = (network.unwrap(), BlobStore::default());
-    let placement =
-        Placement::compute(&Topology::from(&network), &[1, 2].map(|id| (id, String::new())).into(), |_| None);
+    let placement = Placement::compute(&Topology::from(&network), &[1, 2].into(), |_| None);
     let active = Some(Configuration {
         version: 1,
         sources: blobs.insert(Blob::encode(&create_sources("add 1"))),

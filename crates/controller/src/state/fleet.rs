@@ -1,0 +1,103 @@
+//! Which worker hosts each shard, and how many workers stand by.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use metaroute_protocol::{Host, LogPosition, Placement, Replacement, Roster, ShardId, WorkerId};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+use super::State;
+
+/// In a cluster of up to this many workers, only the operator asks for standbys.
+const MAX_SMALL_WORKER_COUNT: usize = 32;
+const MAX_REPLACEMENT_COUNT: usize = 50;
+
+/// Its fields are stored by name, so a new field needs only a default value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self", default)]
+pub struct Fleet {
+    /// The entry that last changed `hosts` or the members.
+    pub position: LogPosition,
+    /// Of the committed placement and of any that is being prepared. Empty in a state of database formats 1 to 8.
+    pub hosts: BTreeMap<ShardId, Host>,
+    /// The standbys that the operator has asked for.
+    pub min_standby_count: u32,
+    /// The latest ones, oldest first.
+    pub replacements: Vec<Replacement>,
+}
+
+/// Returns how many of `worker_count` workers may fail at once without that counting as a partition.
+pub fn count_tolerated_failures(worker_count: usize) -> usize {
+    (worker_count / 20).max(2)
+}
+
+impl Fleet {
+    /// Returns the shard that `worker` hosts.
+    pub fn find_shard(&self, worker: WorkerId) -> Option<ShardId> {
+        self.hosts.iter().find(|(_, host)| host.worker == worker).map(|(&shard, _)| shard)
+    }
+
+    pub(super) fn record_replacement(&mut self, replacement: Replacement) {
+        self.replacements.drain(..(self.replacements.len() + 1).saturating_sub(MAX_REPLACEMENT_COUNT));
+        self.replacements.push(replacement);
+    }
+
+    /// Returns how many of `worker_count` workers may host routers.
+    fn count_max_shards(&self, worker_count: usize) -> usize {
+        let default = count_tolerated_failures(worker_count).min(worker_count.saturating_sub(MAX_SMALL_WORKER_COUNT));
+        worker_count.saturating_sub(default.max(self.min_standby_count as usize)).max(1)
+    }
+
+    /// Lists the shards of `current`, and as many of `new_ids` as leave enough standbys among `worker_count` workers.
+    pub fn list_candidate_shards(
+        &self,
+        current: Option<&Placement>,
+        new_ids: impl Iterator<Item = WorkerId>,
+        worker_count: usize,
+    ) -> BTreeSet<ShardId> {
+        let shards = BTreeSet::from_iter(current.iter().flat_map(|placement| placement.members.keys().copied()));
+        let new_count = self.count_max_shards(worker_count).saturating_sub(shards.len());
+        &shards | &new_ids.filter(|id| !shards.contains(id)).take(new_count).collect()
+    }
+}
+
+impl State {
+    /// Returns what workers are told of the fleet.
+    pub fn create_roster(&self) -> Roster {
+        let addresses = self.workers.iter().map(|(&id, record)| (id, record.address.clone())).collect();
+        Roster { position: self.fleet.position, hosts: self.fleet.hosts.clone(), addresses }
+    }
+
+    /// Lists the hosts that rollouts skip, each with the entry that says so.
+    pub fn list_stopped_hosts(&self) -> BTreeMap<WorkerId, LogPosition> {
+        let records = self.fleet.hosts.values().map(|host| (host.worker, &self.workers[&host.worker]));
+        records.filter(|(_, record)| record.is_stopped).map(|(id, record)| (id, record.position)).collect()
+    }
+}
+
+impl Serialize for Fleet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let fields = Self::serialize(self, serde_json::value::Serializer).map_err(ser::Error::custom)?;
+        Some(fields.to_string()).serialize(serializer)
+    }
+}
+
+/// A state of database formats 1 to 8 ends before this field.
+impl<'de> Deserialize<'de> for Fleet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let Ok(Some(json)) = Option::<String>::deserialize(deserializer) else { return Ok(Self::default()) };
+        Self::deserialize(&mut serde_json::Deserializer::from_str(&json)).map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cluster_of_over_32_workers_has_standbys() {
+        let counts = [1, 32, 33, 34, 40, 136, 1000].map(|count| count - Fleet::default().count_max_shards(count));
+        assert_eq!(counts, [0, 0, 1, 2, 2, 6, 50]);
+        let fleet = Fleet { min_standby_count: 3, ..Fleet::default() };
+        assert_eq!([2, 8, 1000].map(|count| fleet.count_max_shards(count)), [1, 5, 950]);
+    }
+}

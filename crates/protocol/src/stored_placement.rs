@@ -1,0 +1,68 @@
+//! The encoding of a [`Placement`], which is that of release 0.6.0.
+//!
+//! That release had no roster: each shard was on the worker of the same number, and standbys were members without routers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Blob, BlobError, Host, LogPosition, Member, Placement, Roster, ShardId};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredPlacement {
+    owners: Vec<ShardId>,
+    /// The address, which later releases leave empty, and the neighbors.
+    members: BTreeMap<ShardId, (String, BTreeSet<ShardId>)>,
+}
+
+impl From<Placement> for StoredPlacement {
+    fn from(Placement { owners, members }: Placement) -> Self {
+        let members = members.into_iter().map(|(shard, member)| (shard, (String::new(), member.neighbors)));
+        Self { owners, members: members.collect() }
+    }
+}
+
+impl From<StoredPlacement> for Placement {
+    fn from(StoredPlacement { owners, mut members }: StoredPlacement) -> Self {
+        let shards = BTreeSet::from_iter(owners.iter().copied());
+        members.retain(|shard, _| shards.contains(shard));
+        let members =
+            members.into_iter().map(|(shard, (_, neighbors))| (shard, Member { neighbors: &neighbors & &shards }));
+        let mut placement = Self { owners, members: members.collect() };
+        placement.connect_components();
+        placement
+    }
+}
+
+impl Roster {
+    /// Returns the roster that a `placement` of release 0.6.0 or earlier implies.
+    pub fn from_old_placement(position: LogPosition, placement: &Blob) -> Result<Self, BlobError> {
+        let StoredPlacement { owners, members } = placement.decode()?;
+        Ok(Self {
+            position,
+            hosts: owners.into_iter().map(|shard| (shard, Host::new(shard))).collect(),
+            addresses: members.into_iter().map(|(worker, (address, _))| (worker, address)).collect(),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn standbys_of_an_old_placement_are_in_its_roster_but_in_no_shard() {
+        // Only standby 2 connected the two hosts.
+        let members = [(1, vec![2]), (2, vec![1, 3]), (3, vec![2])];
+        let members = members.map(|(id, neighbors)| (id, (format!("host-{id}:1"), BTreeSet::from_iter(neighbors))));
+        let blob = Blob::encode(&StoredPlacement { owners: vec![1, 3, 3], members: members.into() });
+        let placement: Placement = blob.decode().unwrap();
+        let expected = [(1, 3), (3, 1)].map(|(shard, neighbor)| (shard, Member { neighbors: [neighbor].into() }));
+        assert_eq!(placement.members, expected.into());
+        assert_eq!(Blob::encode(&placement).decode::<Placement>().unwrap(), placement);
+
+        let roster = Roster::from_old_placement(LogPosition::default(), &blob).unwrap();
+        assert_eq!(roster.hosts, [(1, Host::new(1)), (3, Host::new(3))].into());
+        assert_eq!((roster.addresses[&2].as_str(), roster.has_standbys()), ("host-2:1", true));
+    }
+}
