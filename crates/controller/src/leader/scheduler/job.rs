@@ -14,7 +14,7 @@ use metaroute_transport::NodeId;
 
 use super::merge::{MergeTask, TaskResult};
 use super::queue::{Task, TaskKey};
-use super::slice_map::SliceMap;
+use super::slice_map::{SLICES_PER_SHARE, SliceMap};
 use super::workers::{Worker, Workers};
 use super::{Owner, Rank};
 use crate::leader::{JobPlan, Output};
@@ -280,6 +280,9 @@ impl ScheduledJob {
         let share = &mut self.shares[key.share];
         share.parts[key.part].result = Some((now, bytes));
         let (age, owner) = (now - share.start_time, share.parts[WHOLE].workers[0]);
+        // A worker that runs the slices of others is not slow for that.
+        let scale = f64::from(SLICES_PER_SHARE)
+            / share.parts[WHOLE].slices.indexes().len().max(SLICES_PER_SHARE as usize) as f64;
         let part_indexes = if key.part == WHOLE { WHOLE..WHOLE + 1 } else { WHOLE + 1..share.parts.len() };
         if share.parts[part_indexes.clone()].iter().any(|part| part.result.is_none()) {
             self.cancel_part(now, key, workers, outputs);
@@ -289,10 +292,10 @@ impl ScheduledJob {
         let cancelled = self.cancel_share(now, key.share, workers, outputs);
         if key.part != WHOLE {
             self.repeated_count += 1;
-            self.durations.push((owner, cancelled[WHOLE], false));
+            self.durations.push((owner, cancelled[WHOLE].mul_f64(scale), false));
         } else if cancelled.iter().all(|&repetition| repetition < duration / 2) {
             // If a part takes about as long elsewhere, the share is large and its worker is not slow.
-            self.durations.push((worker, duration, true));
+            self.durations.push((worker, duration.mul_f64(scale), true));
         }
         self.completions.push((now, worker));
         let previous = self.typical_duration;

@@ -11,7 +11,7 @@ const SAMPLE_COUNT: usize = 5;
 const REDUCTION_RATIO: f64 = 1.35;
 /// From this ratio it gets none, because the fixed cost of a task would still make it the last.
 const EXCLUSION_RATIO: f64 = 2.5;
-/// After this time a worker gets its whole share again, which measures it anew.
+/// Unless it is still as slow with fewer slices, a worker gets its whole share again after this time.
 const REDUCTION_DURATION: Duration = Duration::from_secs(120);
 /// Added to both times of a ratio, so that the jitter of messages does not count.
 const JITTER_MARGIN: Duration = Duration::from_millis(20);
@@ -42,7 +42,7 @@ impl Speed {
             _ => SLICES_PER_SHARE,
         };
         let is_reduced = quota < self.get_quota();
-        if is_reduced {
+        if quota < SLICES_PER_SHARE && quota <= self.get_quota() {
             *self = Self { ratios: VecDeque::new(), reduction: Some((quota, now + REDUCTION_DURATION)) };
         }
         is_reduced
