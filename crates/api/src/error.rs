@@ -17,6 +17,9 @@ pub type ApiResult<T> = Result<T, ApiError>;
 pub struct ApiError {
     pub kind: ErrorKind,
     pub message: String,
+    /// With `busy`: how long the queue is expected to stay full, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_seconds: Option<u64>,
 }
 
 /// The class of an [`ApiError`].
@@ -51,7 +54,7 @@ impl ApiError {
             .split('\n')
             .map(|line| shorten_text(line, MAX_LINE_BYTES).into_owned())
             .collect();
-        Self { kind, message: lines.join("\n") }
+        Self { kind, message: lines.join("\n"), retry_after_seconds: None }
     }
 
     /// An error of kind [`ErrorKind::BadInput`].

@@ -13,6 +13,9 @@ use std::{collections::BTreeMap, future::ready, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
 
 const SEARCH_INTERVAL: Duration = Duration::from_millis(25);
+/// The interval between probes grows to the time since the first one divided by this, so that many waiting clients do not
+/// overload the controllers. It stays below a quarter of the timeout of a probe.
+const BACKOFF_DIVISOR: u32 = 10;
 /// How long the search lasts before a follower may stand in for the leader.
 const FORWARDING_DELAY: Duration = Duration::from_secs(1);
 /// How long every controller may refuse connections before the cluster counts as down. It covers a quick restart.
@@ -132,10 +135,11 @@ impl Discovery {
         interval: Duration,
         is_polled: impl Fn(NodeId) -> bool,
     ) -> impl Stream<Item = (NodeId, Probe)> + Unpin {
+        let start = Instant::now();
         stream::select_all(self.controllers.iter().filter(|server| is_polled(server.id)).map(move |server| {
             Box::pin(stream::unfold(false, move |is_repeat| async move {
                 if is_repeat {
-                    sleep(interval).await;
+                    sleep(interval.max((start.elapsed() / BACKOFF_DIVISOR).min(self.probe_timeout / 4))).await;
                 }
                 let probe = tokio::time::timeout(self.probe_timeout, self.probe_controller(server)).await;
                 Some(((server.id, probe.map_or(Probe::Silent, |result| result.unwrap_or_else(Probe::Failed))), true))

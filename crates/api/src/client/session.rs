@@ -24,6 +24,8 @@ use tokio::{
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Each attempt adds to the load of a busy node.
+const MAX_BUSY_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) struct Session {
     discovery: Discovery,
@@ -95,6 +97,11 @@ impl Session {
             };
             timer.record_failure();
             let is_transient = |error: &ApiError| matches!(error.kind, ErrorKind::Busy | ErrorKind::Unavailable);
+            let busy_error = result.as_ref().err().filter(|error| error.kind == ErrorKind::Busy);
+            if let Some(seconds) = busy_error.and_then(|error| error.retry_after_seconds) {
+                retry_delay = Duration::from_secs(seconds.min(u32::MAX.into()));
+            }
+            let max_delay = if busy_error.is_some() { MAX_BUSY_RETRY_DELAY } else { MAX_RETRY_DELAY };
             let failing_time = first_failure.get_or_insert_with(Instant::now).elapsed();
             if !result.as_ref().is_err_and(is_transient)
                 || (failing_time > RESTART_TIMEOUT && self.is_node_down().await)
@@ -103,7 +110,7 @@ impl Session {
                 return result;
             }
             sleep(retry_delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            retry_delay = max_delay.min(2 * retry_delay);
         }
     }
 
@@ -125,9 +132,11 @@ impl Session {
             biased;
             result = exchange(&leader.server) => result,
             error = self.discovery.wait_for_loss(&leader, timer) => Err(error),
-        }?;
-        *self.cached_leader.lock().await = Some(leader);
-        Ok(result)
+        };
+        if result.as_ref().err().is_none_or(|error| error.kind == ErrorKind::Busy) {
+            *self.cached_leader.lock().await = Some(leader);
+        }
+        result
     }
 
     /// Completes when `timer` ends the wait for a `node` that answers no probes.

@@ -56,7 +56,7 @@ pub struct JobPlan {
 
 impl Intent {
     /// Loads the committed intent, if a version is committed.
-    pub(super) fn load(state: &State, networks: &NetworkCache) -> anyhow::Result<Option<Self>> {
+    pub(crate) fn load(state: &State, networks: &NetworkCache) -> anyhow::Result<Option<Self>> {
         let Some(active) = state.get_active() else { return Ok(None) };
         let policy = Arc::<Sources>::new(state.blobs.decode_shared(active.sources)?);
         Ok(Some(Self {

@@ -6,8 +6,8 @@ use std::time::Duration;
 use metaroute_analysis::JobOutput;
 use metaroute_api::ApiResult;
 use metaroute_protocol::{
-    Bytes, ControllerMessage, ConvergenceSample, InjectReport, InjectRequest, LogPosition, ProgressUpdate, Query,
-    ReadError, Status, Timestamp, TokenRequest, Verdict, WorkerId, WorkerMessage, WorkerRequest,
+    Bytes, ControllerMessage, ConvergenceSample, InjectReport, InjectRequest, LogPosition, NetworkCache,
+    ProgressUpdate, Query, ReadError, Status, Timestamp, TokenRequest, Verdict, WorkerId, WorkerMessage, WorkerRequest,
 };
 use metaroute_transport::ClusterConfig;
 
@@ -31,6 +31,11 @@ pub trait Environment: Send + Sync {
 
     /// Returns the index of the archived versions. With the default, each search reads all of them.
     fn get_change_index(&self) -> Arc<ChangeIndex> {
+        Arc::default()
+    }
+
+    /// Returns the networks that the process has decoded. With the default, each leader decodes them again.
+    fn get_network_cache(&self) -> Arc<NetworkCache> {
         Arc::default()
     }
 

@@ -108,7 +108,7 @@ impl Leader {
             state: Arc::default(),
             intent: None,
             published: Publication::default(),
-            networks: Arc::default(),
+            networks: options.environment.get_network_cache(),
             is_proposing: false,
             unconfirmed: Vec::new(),
             confirming: None,

@@ -9,7 +9,7 @@ use crate::{
 use metaroute_api::{ApiResult, Caller};
 use metaroute_consensus::Applied;
 use metaroute_policy::{CancelOnDrop, Cancellation};
-use metaroute_protocol::{Bytes, ControllerMessage, Leadership, LogPosition, Timestamp, WorkerMessage};
+use metaroute_protocol::{Bytes, ControllerMessage, Leadership, LogPosition, NetworkCache, Timestamp, WorkerMessage};
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -69,6 +69,10 @@ impl Environment for Arc<Controller> {
 
     fn get_change_index(&self) -> Arc<ChangeIndex> {
         self.change_index.clone()
+    }
+
+    fn get_network_cache(&self) -> Arc<NetworkCache> {
+        self.networks.clone()
     }
 
     fn get_rollout_age(&self, rollout: &Rollout) -> Duration {

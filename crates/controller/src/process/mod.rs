@@ -1,9 +1,11 @@
 //! The controller's process: its threads, sockets and HTTP API.
 
+mod admission;
 mod backup;
 mod command_log;
 mod damage;
 mod driver;
+mod follower_caches;
 mod history;
 mod jobs;
 mod metrics;
@@ -24,7 +26,7 @@ use crate::{
     state::{Change, Command, State, WorkerRecord},
 };
 use metaroute_consensus::{Consensus, Counters, Record, ReplicatedState, WorkerAddresses, WorkerSet};
-use metaroute_protocol::{LogPosition, WorkerId};
+use metaroute_protocol::{LogPosition, NetworkCache, WorkerId};
 use metaroute_transport::{ClusterConfig, DataDirectory, Endpoint, NodeId, Role, wait_for_termination};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -46,6 +48,8 @@ struct Controller {
     data_directory: PathBuf,
     consensus: Consensus<State>,
     change_index: Arc<ChangeIndex>,
+    networks: Arc<NetworkCache>,
+    admission: admission::Admission,
     workers: workers::WorkerLinks,
     /// The queue of the leader's driver. It is absent or closed while this controller does not lead.
     driver: watch::Sender<Option<mpsc::Sender<driver::Message>>>,
@@ -125,6 +129,8 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         data_directory: directory.path().to_owned(),
         consensus,
         change_index: Default::default(),
+        networks: Default::default(),
+        admission: Default::default(),
         workers: Default::default(),
         driver: Default::default(),
     });
@@ -154,6 +160,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
             () = controller.report_reachable_workers() => Ok(()),
             () = controller.relay_stopped_workers() => Ok(()),
             () = controller.replicate_samples() => Ok(()),
+            () = controller.warm_caches() => Ok(()),
             result = metrics::update_metrics(&controller) => result,
             result = metaroute_api::serve_controller(&controller.config, id, Arc::new(service::Service(controller.clone()))) => result,
         }

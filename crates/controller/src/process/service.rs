@@ -155,8 +155,9 @@ impl ControlPlane for Service {
 
     async fn verify_policy(&self, caller: Caller, request: VerifyRequest) -> ApiResult<Verdict> {
         let phase_count = 1 + request.events.phases.len() as u32;
-        let deadline = Deadline::start(Some(request.timeout.to_duration() * phase_count));
-        deadline.limit_job(self.0.verify_policy(&caller, request)).await
+        let timeout = request.timeout.to_duration() * phase_count;
+        let verdict = self.0.admission.run_verdict(&caller.name, timeout, self.0.verify_policy(&caller, request));
+        Deadline::start(Some(timeout)).limit_job(verdict).await
     }
 
     async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 /// The committed state at one instant. Later commits change nothing that it returns.
 pub(super) struct Snapshot {
-    controller: Arc<Controller>,
+    pub(super) controller: Arc<Controller>,
     pub(super) intent: Arc<Intent>,
     pub(super) state: Arc<State>,
 }
