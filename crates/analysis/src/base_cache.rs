@@ -44,6 +44,7 @@ pub(crate) struct BaseCache {
 struct Entry {
     slices: SliceSet,
     base: Base,
+    has_events: bool,
     /// Whether the policy may never be deployed. Such an entry displaces no other.
     is_proposal: bool,
 }
@@ -53,20 +54,17 @@ impl Entry {
         self.base.simulation.model()
     }
 
-    fn has_events(&self) -> bool {
-        self.model().network().has_events_in_force()
-    }
-
     fn has_policy(&self, policy: &Arc<CompiledPolicy>) -> bool {
         self.model().compiled_policy() == policy
     }
 
     /// Returns true if `old` can be derived from this entry as cheaply as it can be updated.
     fn supersedes(&self, old: &Self) -> bool {
-        match old.has_policy(self.model().compiled_policy()) {
-            true => old.slices == self.slices && old.has_events() == self.has_events(),
-            false => self.slices.includes(&old.slices),
-        }
+        old.has_events == self.has_events
+            && match old.has_policy(self.model().compiled_policy()) {
+                true => old.slices == self.slices,
+                false => self.slices.includes(&old.slices),
+            }
     }
 }
 
@@ -88,12 +86,12 @@ impl BaseCache {
         if let Some(base) = find_base() {
             return Ok(base);
         }
-        let _lock =
-            lock_computation((std::ptr::from_ref(self), slices, network.has_events_in_force(), Arc::as_ptr(policy)));
+        let has_events = network.has_events_in_force();
+        let _lock = lock_computation((std::ptr::from_ref(self), slices, has_events, Arc::as_ptr(policy)));
         if let Some(base) = find_base() {
             return Ok(base);
         }
-        let nearest = self.find_nearest(policy, network, &destinations);
+        let nearest = self.find_nearest(policy, has_events, &destinations);
         let same_model = self.list_entries().into_iter().find(|entry| is_model_of(entry.model(), policy, network));
         let model =
             self.models.load_model(policy, network, same_model.as_ref().or(nearest.as_ref()).map(Entry::model))?;
@@ -102,7 +100,7 @@ impl BaseCache {
         poll_cancellation();
         // Another inventory divides the destinations differently, so the next verdict could not use its base.
         if network.shares_state_with(changed_network) {
-            self.insert_base(Entry { slices: slices.clone(), base: base.clone(), is_proposal: false });
+            self.insert_base(Entry { slices: slices.clone(), base: base.clone(), has_events, is_proposal: false });
         }
         Ok(base)
     }
@@ -110,7 +108,7 @@ impl BaseCache {
     fn insert_base(&self, entry: Entry) {
         let mut entries = self.lock_entries();
         entries.retain(|old| old.is_proposal || !entry.supersedes(old));
-        let has_same_state = |old: &Entry| !old.is_proposal && old.has_events() == entry.has_events();
+        let has_same_state = |old: &Entry| !old.is_proposal && old.has_events == entry.has_events;
         let indexes = entries.iter().positions(has_same_state).collect_vec();
         let smallest = indexes.iter().min_by_key(|&&index| entries[index].slices.indexes().len());
         if let Some(&index) = smallest.filter(|_| indexes.len() >= MAX_BASE_COUNT) {
@@ -121,10 +119,12 @@ impl BaseCache {
 
     /// Keeps the routes of a change that may be deployed.
     pub(crate) fn insert_proposal(&self, slices: &SliceSet, simulation: Simulation) {
-        let same_slices = self.list_entries().into_iter().rfind(|entry| entry.slices == *slices);
+        let has_events = simulation.model().network().has_events_in_force();
+        let same_slices =
+            self.list_entries().into_iter().rfind(|entry| entry.slices == *slices && entry.has_events == has_events);
         let base = derive_base(same_slices.as_ref(), simulation);
         let mut entries = self.lock_entries();
-        entries.push(Entry { slices: slices.clone(), base, is_proposal: true });
+        entries.push(Entry { slices: slices.clone(), base, has_events, is_proposal: true });
         if let Some(index) = entries.iter().positions(|entry| entry.is_proposal).nth_back(MAX_PROPOSAL_COUNT) {
             entries.remove(index);
         }
@@ -139,10 +139,11 @@ impl BaseCache {
 
     /// Implements [`Retention::Exclusive`] for a task that has loaded the base of `model`.
     pub(crate) fn retain_subsets(&self, model: &Model, slices: &SliceSet) {
+        let has_events = model.network().has_events_in_force();
         self.lock_entries().retain(|entry| {
             entry.has_policy(model.compiled_policy())
                 && slices.includes(&entry.slices)
-                && (!entry.has_events() || model.network().has_events_in_force())
+                && (!entry.has_events || has_events)
         });
     }
 
@@ -150,14 +151,14 @@ impl BaseCache {
     fn find_nearest(
         &self,
         policy: &Arc<CompiledPolicy>,
-        network: &Network,
+        has_events: bool,
         destinations: &[DestinationId],
     ) -> Option<Entry> {
         self.list_entries().into_iter().max_by_key(|entry| {
             let sample = destinations.iter().step_by(destinations.len() / SAMPLE_COUNT + 1);
             (
                 sample.filter(|&&destination| entry.base.simulation.get_class(destination).is_some()).count(),
-                entry.has_events() == network.has_events_in_force(),
+                entry.has_events == has_events,
                 entry.has_policy(policy),
                 std::cmp::Reverse(entry.slices.indexes().len()),
             )
