@@ -1,11 +1,12 @@
 //! What the classes of a block determine: their prefix lists, rules and originations.
 
 use super::interpreter::Interpreter;
-use super::{Block, NO_ROUTES};
+use super::{Block, NO_ROUTES, SlotTable};
 use crate::compile::{ActiveRules, ExtensionId, PrefixInputs};
 use crate::graph::Graph;
 use crate::set_lanes::SetLanes;
 use crate::simd::{LaneMask, Word};
+use crate::table::ORIGINATED_SLOT;
 use crate::{ClassId, Classes, Model};
 use std::cell::{RefCell, RefMut};
 
@@ -21,6 +22,8 @@ pub(super) struct Inputs {
     sets: RefCell<SetLanes>,
     /// The row of `originations` for each node. Row 0 has no routes.
     pub(super) origination_rows: Vec<u32>,
+    /// The nodes that have a row.
+    origin_nodes: Vec<u32>,
     pub(super) originations: Vec<Word>,
     /// For each id from [`FIRST_FAILED_EXTENSION`] on: the real extension of an arc, and the lanes in which it has failed.
     pub(super) failed_extensions: Vec<(ExtensionId, LaneMask)>,
@@ -34,6 +37,7 @@ impl Inputs {
             active_rules: ActiveRules::default(),
             sets: RefCell::new(SetLanes::new(model.layout.constant_sets.clone())),
             origination_rows: vec![0; graph.node_count],
+            origin_nodes: Vec::new(),
             originations: Vec::new(),
             failed_extensions: Vec::new(),
         }
@@ -64,13 +68,13 @@ impl Inputs {
 }
 
 impl Block {
-    /// Loads the inputs of `class_ids`, with the originations of the first `node_count` nodes. Calls `on_origin` with the node
+    /// Loads the inputs of `class_ids`, with the remote originations that `table` selects. Calls `on_origin` with the node
     /// and the lane of each hosted one.
     pub(super) fn load_inputs(
         &mut self,
         (model, graph): (&Model, &Graph),
         (classes, class_ids): (&Classes, &[ClassId]),
-        node_count: usize,
+        table: Option<&dyn SlotTable>,
         mut on_origin: impl FnMut(&mut super::State, u32, usize),
     ) {
         let (network, extensions, word_count) = (model.network(), &model.extensions, model.layout.word_count);
@@ -82,13 +86,20 @@ impl Block {
         let sets = inputs.sets.get_mut();
         sets.truncate(model.layout.constant_sets.len());
 
-        inputs.origination_rows[..node_count].fill(0);
+        inputs.origin_nodes.drain(..).for_each(|node| inputs.origination_rows[node as usize] = 0);
         inputs.originations.resize(word_count, NO_ROUTES);
         let (mut words, mut members) = (vec![0; word_count], Vec::new());
+        let mut slots = Vec::new();
+        let mut is_selected = |router, lane: usize| {
+            table.inspect(|table| table.list_slots(router, 1 << lane, &mut slots));
+            slots.pop().is_some_and(|(slot, _)| slot == ORIGINATED_SLOT)
+        };
         for (lane, &class) in class_ids.iter().enumerate() {
             for origination in network.get_originations(classes.get_destinations(class)[0]) {
                 let node = graph.get_path_node(origination.router);
-                if node as usize >= node_count || !network.is_router_live(origination.router) {
+                if !(node < graph.routers.len() as u32 || is_selected(origination.router, lane))
+                    || !network.is_router_live(origination.router)
+                {
                     continue;
                 }
                 let (read, facts) = (model.bound.read_origination(*origination), classes.get_signature(class));
@@ -103,6 +114,7 @@ impl Block {
                 }
                 let row = &mut inputs.origination_rows[node as usize];
                 if *row == 0 {
+                    inputs.origin_nodes.push(node);
                     *row = (inputs.originations.len() / word_count) as u32;
                     inputs.originations.resize(inputs.originations.len() + word_count, NO_ROUTES);
                 }

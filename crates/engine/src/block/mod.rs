@@ -119,7 +119,7 @@ impl Block {
         self.state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
         self.state.reset(0);
         self.state.overlay = None;
-        self.load_inputs((model, graph), (classes, class_ids), graph.routers.len(), |state, node, lane| {
+        self.load_inputs((model, graph), (classes, class_ids), None, |state, node, lane| {
             state.worklist.schedule_node(node).reselections |= 1 << lane;
         });
     }

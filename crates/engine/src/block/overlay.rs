@@ -112,7 +112,7 @@ impl Block {
         table: Arc<dyn SlotTable>,
         budget: u64,
     ) {
-        self.load_inputs((model, graph), (classes, class_ids), graph.node_count, |_, _, _| ());
+        self.load_inputs((model, graph), (classes, class_ids), Some(&*table), |_, _, _| ());
         let (used_lanes, state) = (self.used_lanes(), &mut self.state);
         state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
         state.reset(LaneMask::MAX);

@@ -21,6 +21,14 @@ struct SignatureMap<'a> {
 }
 
 impl Classes {
+    /// Whether both models are known to have the same classes and signatures.
+    pub(crate) fn are_equal(old: &Model, new: &Model) -> bool {
+        let [old_keys, keys] = [old, new].map(|model| model.policy().program.prefix_lists.iter().map(PrefixList::key));
+        new.network().shares_originations_with(old.network())
+            && new.bound.translator.has_same_attributes(&old.bound.translator)
+            && old_keys.eq(keys)
+    }
+
     /// Returns the partition of [`Self::new`]. If `old` is in the order of `graph`, so is the result.
     pub(crate) fn derive(
         model: &Model,

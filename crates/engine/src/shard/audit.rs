@@ -101,13 +101,15 @@ impl Auditor {
     /// Audits what has changed in a quiescent block. Returns it at rest, with the checksums of its updated advertisements.
     pub(super) fn close_block(&mut self, context: &Context, open: &mut OpenBlock) -> (Arc<StoredBlock>, Checksums) {
         let (model, graph, previous) = (context.model(), &context.graph, open.imports.stored.clone());
-        let mut findings = match &previous {
+        let (mut findings, has_same_slots) = match &previous {
             Some(previous) => audit_repair(context, open, previous),
-            None => open.block.audit(model, graph),
+            None => (open.block.audit(model, graph), false),
         };
         audit_border(context, open, &mut findings);
         let on_invalid = |router, lanes| record_violations(&mut findings, router, lanes);
-        let selections = self.merger.merge_paths(context, open, on_invalid);
+        let base = previous.as_ref().filter(|_| has_same_slots && open.active_lanes == open.block.used_lanes());
+        let selections = (base.and_then(|base| self.merger.add_paths(context, open, base)))
+            .unwrap_or_else(|| self.merger.merge_paths(context, open, on_invalid));
         let [imported, exported] =
             [&open.imports.advertised, &open.exports.advertised].map(|masks| SparseMasks::from_dense(masks));
         let is_unchanged = |old: &Arc<StoredBlock>| {
@@ -188,8 +190,8 @@ fn compute_checksums(
     checksums
 }
 
-/// Returns the findings of `previous`, updated by the audit of what differs from it.
-fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBlock>) -> Vec<Findings> {
+/// Returns the findings of `previous`, updated by the audit of what differs from it, and whether no slot does.
+fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBlock>) -> (Vec<Findings>, bool) {
     let outcome = open.block.audit_repair(context.model(), &context.graph, &open.candidates);
     let update_findings = |(lane, findings, patch, violations): (usize, &Findings, Vec<_>, _)| {
         let mut findings = Findings { violations, ..*findings };
@@ -199,7 +201,8 @@ fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBl
         }
         findings
     };
-    izip!(0.., &previous.findings, outcome.patches, outcome.violations).map(update_findings).collect_vec()
+    let has_same_slots = outcome.patches.iter().all(Vec::is_empty);
+    (izip!(0.., &previous.findings, outcome.patches, outcome.violations).map(update_findings).collect(), has_same_slots)
 }
 
 /// Among the resident routes, finds each export that is advertised but should not be or the reverse, and each advertised

@@ -55,6 +55,26 @@ impl PathMerger {
         }
     }
 
+    /// Returns the `stored` selections with the updated paths, unless one of those is invalid or disagrees with them. The hosted
+    /// routers must have their stored slots. Routers that are no longer on any path stay until the next `merge_paths`.
+    pub(super) fn add_paths(
+        &mut self,
+        context: &Context,
+        open: &OpenBlock,
+        stored: &StoredBlock,
+    ) -> Option<SparseMasks> {
+        let (OpenBlock { block, imports, .. }, mut is_valid) = (open, true);
+        with_simd!(|simd| self
+            .insert_updated_paths(simd, context, (block, imports, Some(stored)), &mut |_, _| is_valid = false));
+        if self.selections.is_empty() {
+            return is_valid.then(|| stored.selections.clone());
+        }
+        if is_valid {
+            stored.selections.for_each_mask(|candidate, lanes| self.selections.add_lanes(candidate, lanes));
+        }
+        Some(self.selections.take_masks()).filter(|_| is_valid)
+    }
+
     /// Returns the selections of the block at rest. Calls `on_invalid` for each router at which a received path does not
     /// follow links to an origination, or disagrees with a hosted route or another path. A loop disagrees with itself.
     pub(super) fn merge_paths(
@@ -77,7 +97,7 @@ impl PathMerger {
             }
             with_simd!(|_simd| self.retain_paths(stored, &mut on_invalid));
         }
-        with_simd!(|simd| self.insert_updated_paths(simd, context, (block, imports), &mut on_invalid));
+        with_simd!(|simd| self.insert_updated_paths(simd, context, (block, imports, None), &mut on_invalid));
         if imports.stored.is_some() {
             self.retained_lanes.fill(0);
         }
@@ -103,12 +123,13 @@ impl PathMerger {
         }
     }
 
+    /// Checks the updated paths against the selections so far and those of `base`, and adds their other routers.
     #[inline(always)]
     fn insert_updated_paths(
         &mut self,
         simd: impl Simd,
         context: &Context,
-        (block, imports): (&Block, &Imports),
+        (block, imports, base): (&Block, &Imports, Option<&StoredBlock>),
         on_invalid: &mut impl FnMut(RouterId, LaneMask),
     ) {
         let (Self { selections, retained_lanes, remainders, buffer, .. }, border) = (self, context.border());
@@ -126,11 +147,13 @@ impl PathMerger {
         }
         while let Some((router, lanes)) = remainders.queue.pop() {
             let hop = border.hops.get_hop(router);
-            let decided = if hop.is_hosted { LaneMask::MAX } else { retained_lanes[hop.router as usize] };
+            let mut decided = if hop.is_hosted { LaneMask::MAX } else { retained_lanes[hop.router as usize] };
+            base.inspect(|base| base.for_each_slot(hop, lanes, |_, lanes| decided |= lanes));
             // Returns the lanes in which the router has `slot`.
             let mut select_slot = |slot, lanes| {
                 selections.add_lanes(hop.get_candidate(slot), lanes & !decided);
-                lanes & selections.get_mask(hop.get_candidate(slot))
+                let stored = base.map_or(0, |base| base.selections.get_mask(hop.get_candidate(slot)));
+                lanes & (selections.get_mask(hop.get_candidate(slot)) | stored)
             };
             let (row, mut valid) = (remainders.paths.get_row(hop.router as usize), 0);
             let ended = lanes & compare_paths(simd, row, &ORIGIN_PATHS);
@@ -164,6 +187,9 @@ impl PathMerger {
             }
             if valid != lanes {
                 on_invalid(hop.router, lanes & !valid);
+                if base.is_some() {
+                    return remainders.queue.clear();
+                }
             }
         }
     }

@@ -30,7 +30,16 @@ pub(super) fn count_route_changes(
         let old_routes = classes.clone().map(|destinations| find_old_routes(find_old_position(destinations[0])));
         routes.count_differences(hosted, &old_routes.collect_vec())
     });
+    let has_same_destinations = |class| {
+        let (old, translation) = previous.as_ref()?;
+        let old_class =
+            old.setup.classes.get_class(translation.find_old_destination(setup.classes.get_destinations(class)[0])?)?;
+        Some(old.setup.classes.get_prefix_hash(old_class) == setup.classes.get_prefix_hash(class))
+    };
     let count_class_changes = |(lane, destinations): (usize, &[DestinationId])| {
+        if has_same_destinations(setup.order.get_classes(index)[lane]).unwrap_or(previous.is_none()) {
+            return destinations.len() as u64 * first_counts[lane];
+        }
         let first = find_old_position(destinations[0]);
         let others =
             destinations[1..].iter().map(|&destination| find_old_position(destination)).filter(|&other| other != first);

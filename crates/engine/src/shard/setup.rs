@@ -19,7 +19,7 @@ pub struct ShardSetup {
     /// Has the order of all routers. It may belong to an earlier model.
     pub(super) schedule: Arc<Graph>,
     pub(super) classes: Arc<Classes>,
-    pub(super) order: BlockOrder,
+    pub(super) order: Arc<BlockOrder>,
 }
 
 impl ShardSetup {
@@ -40,8 +40,16 @@ impl ShardSetup {
             let find_old_class = |destination| old.classes.get_class(translation.find_old_destination(destination)?);
             Classes::derive(&model, &schedule, &destinations, &old.model, &old.classes, find_old_class)
         };
-        let classes = model.all_classes.get_or_init(|| find_classes().into()).clone();
-        Self { order: BlockOrder::new(network, owners, &classes), model, border, schedule, classes }
+        let load_classes = || match previous.filter(|old| Classes::are_equal(&old.model, &model)) {
+            Some(old) => old.classes.clone(),
+            None => find_classes().into(),
+        };
+        let classes = model.all_classes.get_or_init(load_classes).clone();
+        let order = match previous.filter(|old| Arc::ptr_eq(&old.classes, &classes)) {
+            Some(old) => old.order.clone(),
+            None => BlockOrder::new(network, owners, &classes).into(),
+        };
+        Self { order, model, border, schedule, classes }
     }
 
     pub fn model(&self) -> &Arc<Model> {

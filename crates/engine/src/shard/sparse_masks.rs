@@ -4,7 +4,7 @@ use crate::simd::LaneMask;
 use std::ops::Range;
 
 /// Takes one and a half bits for each index, and four bytes for each mask that is not zero.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub(super) struct SparseMasks {
     bitmap: Box<[u64]>,
     /// For each word of `bitmap`, the number of bits in the words before it.
@@ -87,6 +87,10 @@ impl SparseMasksBuilder {
     pub(super) fn add_lanes(&mut self, index: usize, lanes: LaneMask) {
         self.masks[index] |= lanes;
         self.bitmap[index / 64] |= u64::from(lanes != 0) << (index % 64);
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.bitmap.iter().fold(0, |union, word| union | word) == 0
     }
 
     /// Returns the masks, and clears them.

@@ -62,9 +62,11 @@ pub(super) struct Inputs<'a> {
 
 #[derive(Default)]
 enum Stage {
+    /// Needs no peer, so it overlaps with their compilation.
     #[default]
-    Joining,
     Planning,
+    /// Waits for the joins of the peers.
+    Joining(Start),
     /// Waits for the proposals of the children.
     Proposing(Start),
     /// Waits for the decision.
@@ -216,16 +218,16 @@ impl ViewConvergence {
         inputs: &Inputs,
     ) -> Result<Progress, UpdateError> {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Ended) {
-            Stage::Joining if view.collect_children(sessions) => Stage::Planning,
             Stage::Planning => {
                 let base = self.propose_base(inputs);
-                Stage::Proposing(Start {
+                Stage::Joining(Start {
                     missing_sessions: view.missing_peers.iter().map(|&peer| [sessions.local, peer]).collect(),
                     has_routers: inputs.setup.is_some(),
                     has_routes: base.is_some() || !inputs.partial_checkpoints.is_empty(),
                     base,
                 })
             }
+            Stage::Joining(own) if view.collect_children(sessions) => Stage::Proposing(own),
             Stage::Proposing(own) if self.proposals.len() == view.get_children().len() => {
                 let proposal = self.proposals.drain(..).fold(own, Start::merge);
                 match view.parent {

@@ -8,8 +8,10 @@ use metaroute_protocol::{Placement, WorkerId};
 /// The workers that host routers and that sessions between such workers connect to the local one. Each of them computes the same.
 #[derive(Default)]
 pub(super) struct HostGraph {
-    /// The neighbors of each host.
-    neighbors: BTreeMap<WorkerId, Vec<WorkerId>>,
+    /// In ascending order.
+    hosts: Vec<WorkerId>,
+    /// The neighbors of each host, as indexes into `hosts`.
+    neighbors: Vec<Vec<usize>>,
 }
 
 /// A worker's position in the tree of one group.
@@ -20,7 +22,8 @@ pub(super) struct TreePosition {
 
 impl HostGraph {
     pub(super) fn new(placement: &Placement, missing_sessions: &MissingSessions, local: WorkerId) -> Self {
-        let hosts = BTreeSet::from_iter(placement.owners.iter().copied());
+        let mut hosts = BTreeSet::new();
+        hosts.extend(placement.owners.iter().copied());
         let (mut neighbors, mut stack) = (BTreeMap::new(), vec![local]);
         while let Some(host) = stack.pop() {
             neighbors.entry(host).or_insert_with(|| {
@@ -30,7 +33,9 @@ impl HostGraph {
                 peers
             });
         }
-        Self { neighbors }
+        let hosts = Vec::from_iter(neighbors.keys().copied());
+        let find_indexes = |peers: Vec<_>| peers.iter().filter_map(|peer| hosts.binary_search(peer).ok()).collect();
+        Self { neighbors: neighbors.into_values().map(find_indexes).collect(), hosts }
     }
 
     pub(super) fn host_count(&self) -> usize {
@@ -40,16 +45,20 @@ impl HostGraph {
     /// Returns the position of `local` in the breadth-first tree of `group`. The hosts are the roots in turn, so that none
     /// handles the reports of all groups.
     pub(super) fn find_position(&self, group: usize, local: WorkerId) -> TreePosition {
-        let root = *self.neighbors.keys().nth(group % self.host_count()).expect("the index is below the host count");
-        let (mut parents, mut order) = (BTreeMap::from([(root, None)]), vec![root]);
+        let (mut is_reached, mut order) = (vec![false; self.host_count()], vec![(group % self.host_count(), None)]);
+        is_reached[order[0].0] = true;
         for index in 0.. {
-            let (host, start) = (order[index], order.len());
+            let ((host, parent), start) = (order[index], order.len());
             if order.len() < self.host_count() {
-                order.extend(self.neighbors[&host].iter().filter(|peer| !parents.contains_key(peer)));
-                parents.extend(order[start..].iter().map(|&child| (child, Some(host))));
+                let children =
+                    self.neighbors[host].iter().filter(|&&peer| !std::mem::replace(&mut is_reached[peer], true));
+                order.extend(children.map(|&child| (child, Some(self.hosts[host]))));
             }
-            if host == local {
-                return TreePosition { parent: parents[&local], children: order.split_off(start) };
+            if self.hosts[host] == local {
+                return TreePosition {
+                    parent,
+                    children: order[start..].iter().map(|&(child, _)| self.hosts[child]).collect(),
+                };
             }
         }
         unreachable!("the local worker is a host")
