@@ -99,6 +99,8 @@ impl Block {
         })?;
         references.lanes |= lanes;
         let WeightReferences { row, members, .. } = references;
+        // A repair compares received sets with computed ones by id. Unless links change sets, an id has no bits for copies.
+        let copies_sets = self.state.overlay.is_none() && model.layout.changes_interned_sets;
         for bits in &model.layout.dynamic_sets {
             let mut remaining = lanes & !known | if known == 0 { 0 } else { known & read_varint(bytes)? };
             while remaining != 0 {
@@ -106,10 +108,9 @@ impl Block {
                 while let Some(member) = read_varint(bytes)?.checked_sub(1) {
                     members.push(member);
                 }
-                // Only a repair compares a received set with one that the block has computed itself.
-                let set = match self.state.overlay.is_some() || members.len() > MAX_COPIED_MEMBER_COUNT {
-                    true => sets.intern_set(members.drain(..).rev()),
-                    false => sets.copy_set(members.drain(..).rev()),
+                let set = match copies_sets && members.len() <= MAX_COPIED_MEMBER_COUNT {
+                    true => sets.copy_set(members.drain(..).rev()),
+                    false => sets.intern_set(members.drain(..).rev()),
                 };
                 iterate_lanes(matching).for_each(|lane| bits.write_lane(row, lane, set.into()));
                 remaining &= !matching;
