@@ -88,7 +88,8 @@ pub(super) fn build_batches(
     let groups = members.into_iter().into_group_map_by(classify_member).into_iter().sorted_by_key(|&(key, _)| key);
     for ((table_index, class, base_class, [is_added, _]), members) in groups {
         let (mut checked_prefixes, mut new_checks) = (vec![None; side.index.checks.items.len()], FixedBitSet::new());
-        for &index in check_indexes {
+        let selected = correspondence.select_checks(&members.iter().map(|member| member.pair).collect_vec());
+        for &index in check_indexes.iter().filter(|&&index| selected.contains(index)) {
             let checked = members.iter().filter(|member| correspondence.is_checked(index, &member.pair));
             new_checks.extend(
                 checked.clone().any(|member| !correspondence.was_checked(index, &member.pair)).then_some(index),

@@ -3,7 +3,7 @@
 use super::failed_paths::PathTracker;
 use super::failed_side::FailedSide;
 use super::groups::{Group, build_batches, list_destinations, retain_affected_destinations};
-use super::members::{list_members, list_removed_destinations, match_prefixes};
+use super::members::{Member, list_members, list_removed_destinations, match_prefixes};
 use super::routes::list_paths;
 use super::side::{BASE, CHANGE, Side, Version};
 use crate::assertions::{AssertionOutputs, Violation};
@@ -62,14 +62,20 @@ pub(crate) fn check_survival(
     for (kinds, check_indexes) in checks_by_kinds {
         let mut members = list_members(&prefixes, NEW, &list_destinations(versions));
         members.extend(list_members(&prefixes, OLD, &list_removed_destinations(versions)));
-        members.retain(|member| check_indexes.iter().any(|&index| prefixes.is_checked(index, &member.pair)));
+        let checks: FixedBitSet = check_indexes.iter().rev().copied().collect();
+        let list_checks = |member: &Member| {
+            let selected = prefixes.select_checks(&[member.pair]);
+            if selected.is_disjoint(&checks) {
+                return Vec::new();
+            }
+            selected.intersection(&checks).filter(|&index| prefixes.is_checked(index, &member.pair)).collect()
+        };
+        members.retain(|member| !list_checks(member).is_empty());
         if !is_unchanged {
             let mut affected = members.iter().map(|member| member.destination).sorted_unstable().collect();
             retain_affected_destinations(versions, &mut affected);
-            let skipped =
-                members.extract_if(.., |member| affected.binary_search(&member.destination).is_err()).collect_vec();
-            let is_partial = |&&index: &&usize| skipped.iter().any(|member| prefixes.is_checked(index, &member.pair));
-            outputs.partial_checks.extend(check_indexes.iter().filter(is_partial));
+            let skipped = members.extract_if(.., |member| affected.binary_search(&member.destination).is_err());
+            outputs.partial_checks.extend(skipped.flat_map(|member| list_checks(&member)));
         }
         if members.is_empty() {
             continue;

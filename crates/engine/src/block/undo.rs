@@ -82,6 +82,16 @@ impl Block {
         })
     }
 
+    /// Gives `lanes` of `node` the weights of `row`, and no next hop. Its neighbors are not told.
+    pub(crate) fn replace_routes(&mut self, model: &Model, node: NodeIndex, lanes: LaneMask, row: &[Word]) {
+        let (layout, target) = (&model.layout, &mut self.state.routes[get_row_range(model, node)]);
+        with_simd!(|simd| for (index, (word, source)) in target.iter_mut().zip(row).enumerate() {
+            let slot_mask = if index + 1 == layout.key_word_count { layout.slot_mask } else { 0 };
+            simd.copy_lanes(word, lanes, &simd.mask_and_add(source, !slot_mask, 0));
+        });
+        self.state.changes.insert(node, lanes);
+    }
+
     pub(crate) fn revert_changes(&mut self, model: &Model) {
         with_simd!(|simd| while let Some((node, _)) = self.state.changes.pop() {
             let row = get_row_range(model, node);

@@ -4,6 +4,7 @@
 
 mod rounds;
 mod runner;
+mod watch;
 
 use crate::simd::{LaneMask, iterate_lanes};
 use crate::ties::TieUpdate;

@@ -1,8 +1,9 @@
 //! Converges one block under each failure, and records the effects.
 
 use super::rounds::{RoundPlanner, Task};
+use super::watch::Watch;
 use super::{BlockEffects, Effect, Failure, SlotChange};
-use crate::block::{Block, ranks_before};
+use crate::block::Block;
 use crate::graph::Graph;
 use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use crate::table::PROHIBITED_SLOT;
@@ -20,6 +21,7 @@ pub(super) struct Runner<'a> {
     class_count: usize,
     /// By node: the lanes of the first copy in which a failure of its route matters.
     relevant_lanes: Vec<LaneMask>,
+    watch: Option<Watch>,
     planner: RoundPlanner,
     /// By arc.
     slots: Vec<u32>,
@@ -43,15 +45,20 @@ impl<'a> Runner<'a> {
         }
         let planner = RoundPlanner::new(simulation, class_ids);
         let class_count = class_ids.len();
-        let relevant_lanes = find_relevant_lanes((model, &graph), &block, class_count, watched);
-        Self { model, graph, block, class_count, relevant_lanes, planner, slots, failed_arcs: Vec::new() }
+        let watch = watched.map(|routers| Watch::new((model, &graph), &block, class_count, routers));
+        let all_lanes = || vec![LaneMask::MAX >> (LANE_COUNT - class_count); graph.routers.len()];
+        let relevant_lanes = watch.as_ref().map_or_else(all_lanes, |watch| watch.relevant_lanes.clone());
+        Self { model, graph, block, class_count, relevant_lanes, watch, planner, slots, failed_arcs: Vec::new() }
     }
 
     pub(super) fn run_failures(mut self, failures: &[&Failure]) -> BlockEffects {
         let mut effects = vec![Effect::default(); failures.len()];
         for (link, indexes) in self.group_failures(failures) {
             match link {
-                None => self.run_group(failures, &indexes, &mut effects),
+                None => {
+                    let indexes = self.screen_failures(failures, indexes);
+                    self.run_group(failures, &indexes, &mut effects);
+                }
                 Some(link) => self.run_pairs(link, failures, &indexes, &mut effects),
             }
         }
@@ -59,6 +66,37 @@ impl<'a> Runner<'a> {
             self.finish_effect(failure, effect);
         }
         BlockEffects { class_ids: self.block.classes()[..self.class_count].to_vec(), effects }
+    }
+
+    /// Returns those of the failures at `indexes` that are on a watched path, or that change one.
+    ///
+    /// A failure elsewhere changes such a path only if it leads to a better offer. It first runs on the routes that rank no
+    /// worse than the bound, while every other router holds the bound, and so accepts only an offer that matters.
+    fn screen_failures(&mut self, failures: &[&Failure], indexes: Vec<usize>) -> Vec<usize> {
+        let Some(watch) = self.watch.take() else { return indexes };
+        let (network, class_lanes) = (self.model.network(), LaneMask::MAX >> (LANE_COUNT - self.class_count));
+        let get_path_lanes = |graph: &Graph, router| watch.path_lanes[graph.get_node(router) as usize];
+        let is_on_path = |&index: &usize| {
+            failures[index].routers.iter().any(|&router| get_path_lanes(&self.graph, router) != 0)
+                || failures[index].list_arcs(network).any(|arc| {
+                    let (router, slot) = (network.get_receiver(arc), self.slots[arc as usize]);
+                    let lanes = get_path_lanes(&self.graph, router);
+                    lanes != 0 && lanes & self.find_slot_lanes(router, slot) != 0
+                })
+        };
+        let (mut required, screened): (Vec<_>, Vec<_>) = indexes.into_iter().partition(is_on_path);
+        // The lowest lane of each copy.
+        let copies: LaneMask = (0..self.block.classes().len()).step_by(self.class_count).map(|lane| 1 << lane).sum();
+        for (node, &lanes) in (0..).zip(&watch.relevant_lanes).filter(|&(_, &lanes)| lanes != class_lanes) {
+            self.block.replace_routes(self.model, node, (class_lanes & !lanes) * copies, &watch.bounds);
+        }
+        self.block.advance_snapshot(self.model);
+        let mut effects = vec![Effect::default(); failures.len()];
+        self.run_group(failures, &screened, &mut effects);
+        self.block.restore_snapshot(self.model);
+        let changes_path = |change: &SlotChange| change.lanes & get_path_lanes(&self.graph, change.router) != 0;
+        required.extend(screened.into_iter().filter(|&index| effects[index].changes.iter().any(changes_path)));
+        required
     }
 
     /// Groups the failures of two links by the link that carries more routes. All others form one group.
@@ -195,30 +233,4 @@ impl<'a> Runner<'a> {
         effect.changes.sort_by_key(|change| change.router);
         effect.ties.sort_by_key(|update| update.bit);
     }
-}
-
-/// Returns for each node the lanes in which a failure of its route can change the path of one of the `watched` routers.
-///
-/// Every extension makes a route worse, so a failure changes no route that ranks before all those that it hits directly.
-fn find_relevant_lanes(
-    (model, graph): (&Model, &Graph),
-    block: &Block,
-    lane_count: usize,
-    watched: Option<&[RouterId]>,
-) -> Vec<LaneMask> {
-    let mut relevant_lanes = vec![LaneMask::MAX >> (LANE_COUNT - lane_count); graph.routers.len()];
-    let nodes = watched.into_iter().flatten().map(|&router| graph.get_node(router));
-    for lane in 0..lane_count {
-        let is_better = |left, right| {
-            ranks_before(&model.layout, block.get_routes(model, left), block.get_routes(model, right), lane)
-        };
-        if nodes.clone().all(|node| block.get_slot(model, node, lane) != PROHIBITED_SLOT)
-            && let Some(worst) = nodes.clone().reduce(|worst, node| if is_better(worst, node) { node } else { worst })
-        {
-            for (node, lanes) in (0..).zip(&mut relevant_lanes) {
-                *lanes &= !(LaneMask::from(is_better(worst, node)) << lane);
-            }
-        }
-    }
-    relevant_lanes
 }
