@@ -57,8 +57,13 @@ impl NetworkIndex {
             Some(index) => index.demands.clone(),
             None => DemandIndex::new(network, network, &tree).map(Arc::new),
         };
+        let has_same_owners = |index: &&Arc<Self>| {
+            index.assertions_hash == assertions.text_hash
+                && (index.network.shares_attributes_with(network) || index.network.shares_originations_with(network))
+        };
+        let owners = similar.clone().find(has_same_owners).map(|index| index.checks.owners.clone());
         let index = Arc::new(Self {
-            checks: Checks::new(assertions, (&table, base.as_ref()), tree),
+            checks: Checks::new(assertions, (&table, base.as_ref()), tree, owners),
             demands,
             region_ids: list_region_ids(network),
             network: network.clone(),

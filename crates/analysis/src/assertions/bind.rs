@@ -86,11 +86,13 @@ struct Binder<'a> {
 }
 
 impl Checks {
-    /// A router selector also matches the routers that it matches in `base`.
+    /// A router selector also matches the routers that it matches in `base`. `owners` may be those of the same
+    /// assertions on the same originations.
     pub(crate) fn new(
         assertions: &Assertions,
         (table, base): (&RouterTable, Option<&RouterTable>),
         tree: Arc<PrefixTree>,
+        owners: Option<Arc<Owners>>,
     ) -> Self {
         let mut binder = Binder::bind_assertions(assertions, table, base, tree);
         let index = binder.add_sum(DELAY_COLUMN);
@@ -111,7 +113,7 @@ impl Checks {
                 checks.fallback_checks.entry(id).or_default().grow_and_insert(index);
             }
         }
-        checks.owners = Arc::new(assertions.find_owners(table.network, &checks));
+        checks.owners = owners.unwrap_or_else(|| Arc::new(assertions.find_owners(table.network, &checks)));
         checks
     }
 }

@@ -10,7 +10,7 @@ use crate::index::NetworkIndex;
 use crate::traffic::Loads;
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use metaroute_engine::{Progress, Simulation};
+use metaroute_engine::{Progress, Simulation, Table};
 use metaroute_network::{DestinationId, RouterId};
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
@@ -97,15 +97,17 @@ impl Side {
         progress: &Progress,
     ) -> Self {
         let network = simulation.model().network();
-        let destinations = simulation.classes().iter().flatten().chain(extra_destinations).copied();
-        let previous = base.and_then(|base| base.classes.simulations.get(1));
-        let simulations =
-            PacketClasses::add_covering_simulation(simulation, &index.checks.tree, destinations, previous, progress);
         let all_routers = (0..network.router_count() as RouterId).collect_vec();
         let live_count = all_routers.iter().filter(|&&router| network.is_router_live(router)).count() as u64;
-        let classes = PacketClasses::new(simulations, &index.checks.tree, &index.checks.owners, |table| {
-            table.routed_count() < live_count
-        });
+        let needs_parent = |table: &Table| table.routed_count() < live_count;
+        let classes =
+            (0..).zip(simulation.classes().iter()).filter(|&(class, _)| needs_parent(simulation.get_table(class)));
+        let parents = classes.flat_map(|(_, members)| members).filter_map(|&id| index.checks.tree.parents[id as usize]);
+        let (destinations, previous) =
+            (parents.chain(extra_destinations.iter().copied()), base.and_then(|base| base.classes.simulations.get(1)));
+        let simulations =
+            PacketClasses::add_covering_simulation(simulation, &index.checks.tree, destinations, previous, progress);
+        let classes = PacketClasses::new(simulations, &index.checks.tree, &index.checks.owners, needs_parent);
         let summaries = std::iter::repeat_with(OnceLock::new).take(classes.len()).collect();
         Self { index, classes, all_routers, summaries, traffic: OnceLock::new() }
     }

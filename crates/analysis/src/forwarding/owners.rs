@@ -141,7 +141,8 @@ impl Owners {
             })
         };
         let is_default_route = |destination| network.get_prefix(destination).prefix_len() == 0;
-        let find_ownership = |destination| {
+        let mut ownerships = IndexSet::<Ownership, RandomState>::default();
+        let mut intern_ownership = |destination| {
             let origins = intern_origins(network, destination);
             let assignment = tree.list_matches(destination).find(|&id| id < inventory_count && !is_default_route(id));
             let owner = match assignment {
@@ -150,11 +151,19 @@ impl Owners {
                     .map_or(origins, |id| intern_origins(network, id)),
             };
             let (is_default_route, is_assigned) = (is_default_route(destination), assignment.is_some());
-            Ownership { origins, owner, candidates: origins, is_default_route, is_assigned }
+            ownerships.insert_full(Ownership { origins, owner, candidates: origins, is_default_route, is_assigned }).0
+                as u32
         };
-        let mut ownerships = IndexSet::<Ownership, RandomState>::default();
-        let intern_ownership = |ownership| ownerships.insert_full(ownership).0 as u32;
-        let mut ownership_ids = network.list_destinations().map(find_ownership).map(intern_ownership).collect_vec();
+        // By origin set: the ownership of a destination that no event has touched, which is its own assignment.
+        let mut plain_ids = vec![None; network.origin_set_count()];
+        let find_ownership_id = |id| {
+            let origin_set = network.get_origin_set(id);
+            match id < inventory_count && inventory.get_origin_set(id) == origin_set && !is_default_route(id) {
+                true => *plain_ids[origin_set as usize].get_or_insert_with(|| intern_ownership(id)),
+                false => intern_ownership(id),
+            }
+        };
+        let mut ownership_ids = network.list_destinations().map(find_ownership_id).collect_vec();
         let nested = network.list_destinations().filter(|&id| tree.parents[id as usize].is_some());
         for destination in nested.filter(|&id| needs_candidates(id)) {
             let get_ownership = |id: DestinationId| ownerships[ownership_ids[id as usize] as usize];
