@@ -1,13 +1,15 @@
 //! Converges the blocks of a simulation on the current rayon pool.
 
 use crate::block::{Block, OutdatedTable};
+use crate::classes::Exception;
 use crate::difference::Difference;
 use crate::graph::Graph;
 use crate::recheck::recheck_table;
 use crate::simd::Word;
-use crate::table::Findings;
+use crate::table::{FIRST_ARC_SLOT, Findings};
 use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Table, Totals};
-use itertools::{Itertools, izip};
+use itertools::Itertools;
+use metaroute_network::ArcId;
 use rayon::prelude::*;
 use std::borrow::Cow;
 use std::sync::atomic::{AtomicIsize, Ordering};
@@ -22,11 +24,33 @@ const MAX_RECHECK_ROUTER_COUNT: usize = 256;
 const MAX_LOSS_FRACTION: usize = 32;
 /// On a network with fewer arcs, neither way takes long.
 const MIN_FRESH_COST: usize = 4096;
+/// The budget of the repair of an exception is the number of arcs divided by this.
+const EXCEPTION_BUDGET_DIVISOR: usize = 32;
 /// The most route buffers that are kept between runs. Their page faults would take longer than a small repair.
 const MAX_SPARE_BUFFER_COUNT: usize = 2;
 
 /// An audited table, and the number of route changes that led to it.
 pub(crate) type ClassResult = (Arc<Table>, u64);
+
+#[derive(Clone)]
+enum ClassState {
+    Kept(Arc<Table>),
+    /// The table has been discarded.
+    Audited(Findings),
+}
+
+impl ClassState {
+    fn findings(&self) -> &Findings {
+        match self {
+            Self::Kept(table) => &table.findings,
+            Self::Audited(findings) => findings,
+        }
+    }
+
+    fn into_table(self) -> Option<Arc<Table>> {
+        if let Self::Kept(table) = self { Some(table) } else { None }
+    }
+}
 
 pub(crate) struct ParallelRun<'a> {
     model: &'a Model,
@@ -41,31 +65,86 @@ impl<'a> ParallelRun<'a> {
         Self { model, graph, classes, progress, idle_blocks: Mutex::default() }
     }
 
-    /// Converges each of `class_ids` from empty tables.
+    /// Converges each of the ascending `class_ids` from empty tables, or from the table of its parent.
     pub(crate) fn compute_tables(&self, class_ids: &[ClassId]) -> Vec<ClassResult> {
-        self.map_blocks(class_ids, |block, index, class_ids| {
-            self.converge_block(block, class_ids);
-            let tables = self.save_tables(block, index % RECHECK_BLOCK_INTERVAL == 0);
-            tables.into_iter().map(Arc::new).zip(block.change_counts()).collect()
-        })
+        let results = self.converge_classes(class_ids, true).into_iter();
+        results.map(|(state, count)| (state.into_table().expect("every table is kept"), count)).collect()
     }
 
-    /// Converges each class from empty tables, and keeps only the result of its audit.
+    /// Like [`Self::compute_tables`] for all classes, but returns only the sum of the audits.
     pub(crate) fn compute_totals(&self) -> Totals {
-        let compute_class_totals = |(&class, findings, change_count): (&ClassId, Findings, u64)| {
+        let compute_class_totals = |((state, change_count), class): ((ClassState, u64), ClassId)| {
             let destinations = self.classes.get_destinations(class);
-            let totals = self.classes.compute_totals(class, &findings, self.graph.live_count);
+            let totals = self.classes.compute_totals(class, state.findings(), self.graph.live_count);
             Totals { route_change_count: change_count * destinations.len() as u64, ..totals }
         };
-        let totals = self.map_blocks(&self.classes.list_ids(), |block, index, class_ids| {
-            self.converge_block(block, class_ids);
-            let findings = match index % RECHECK_BLOCK_INTERVAL {
-                0 => self.save_tables(block, true).into_iter().map(|table| table.findings).collect(),
-                _ => block.audit(self.model, self.graph),
+        self.converge_classes(&self.classes.list_ids(), false).into_iter().zip(0..).map(compute_class_totals).sum()
+    }
+
+    /// Unless it `keeps_tables`, it saves only those that it needs itself.
+    fn converge_classes(&self, class_ids: &[ClassId], keeps_tables: bool) -> Vec<(ClassState, u64)> {
+        let exceptions = self.classes.find_exceptions(self.model, class_ids);
+        let (mut is_exception, mut is_kept) = (vec![false; self.classes.len()], vec![keeps_tables; self.classes.len()]);
+        for &Exception { class, parent, .. } in &exceptions {
+            (is_exception[class as usize], is_kept[parent as usize]) = (true, true);
+        }
+        let mut results = vec![None; self.classes.len()];
+        let others = class_ids.iter().copied().filter(|&class| !is_exception[class as usize]).collect_vec();
+        self.converge_from_empty(&others, &is_kept, &mut results);
+        self.repair_exceptions(&exceptions, &mut results);
+        let remaining = class_ids.iter().copied().filter(|&class| results[class as usize].is_none()).collect_vec();
+        self.converge_from_empty(&remaining, &is_kept, &mut results);
+        results.into_iter().flatten().collect()
+    }
+
+    /// Sets the result of each of `class_ids`, with a table if it `is_kept`.
+    fn converge_from_empty(&self, class_ids: &[ClassId], is_kept: &[bool], results: &mut [Option<(ClassState, u64)>]) {
+        let computed = self.map_blocks(class_ids, |block, index, class_ids| {
+            block.load_classes(self.model, self.graph, self.classes, class_ids);
+            block.converge_in_phases(self.model, self.graph);
+            let is_rechecked = index % RECHECK_BLOCK_INTERVAL == 0;
+            let states = if is_rechecked || class_ids.iter().any(|&class| is_kept[class as usize]) {
+                let create_state = |(table, &class): (Table, &ClassId)| match is_kept[class as usize] {
+                    true => ClassState::Kept(Arc::new(table)),
+                    false => ClassState::Audited(table.findings),
+                };
+                self.save_tables(block, is_rechecked).into_iter().zip(class_ids).map(create_state).collect_vec()
+            } else {
+                block.audit(self.model, self.graph).into_iter().map(ClassState::Audited).collect()
             };
-            izip!(class_ids, findings, block.change_counts()).map(compute_class_totals).collect()
+            states.into_iter().zip(block.change_counts()).collect()
         });
-        totals.into_iter().sum()
+        class_ids.iter().zip(computed).for_each(|(&class, result)| results[class as usize] = Some(result));
+    }
+
+    /// Sets the result of each of `exceptions` that has a small repair. Its route changes include those of its parent.
+    fn repair_exceptions(&self, exceptions: &[Exception], results: &mut [Option<(ClassState, u64)>]) {
+        let (network, mut class_ids, mut outdated) = (self.model.network(), Vec::new(), Vec::new());
+        for Exception { class, parent, arcs } in exceptions {
+            if let Some((ClassState::Kept(table), change_count)) = &results[*parent as usize]
+                && table.findings.violations.is_empty()
+            {
+                let locate_arc = |&arc: &ArcId| {
+                    let receiver = network.get_receiver(arc);
+                    let index = network.get_incoming_arcs(receiver).iter().position(|&other| other == arc);
+                    (receiver, FIRST_ARC_SLOT + index.expect("an arc leads to its receiver") as u32)
+                };
+                let changed_slots = arcs.iter().map(locate_arc).collect();
+                class_ids.push(*class);
+                outdated.push((OutdatedTable { table: table.clone(), changed_slots }, *change_count));
+            }
+        }
+        let budget = (network.arc_count() / EXCEPTION_BUDGET_DIVISOR).max(MIN_FRESH_COST / 4) as u64;
+        let repaired = self.map_blocks(&class_ids, |block, index, class_ids| {
+            let outdated = &outdated[index * LANE_COUNT..][..class_ids.len()];
+            let tables = outdated.iter().map(|(table, _)| table).collect_vec();
+            let tables =
+                block.repair_tables((self.model, self.graph), (self.classes, class_ids), &tables, None, budget);
+            let counts =
+                outdated.iter().zip(block.change_counts()).map(|((_, parent_count), count)| parent_count + count);
+            tables.into_iter().zip(counts).map(|(table, count)| Some((ClassState::Kept(table?), count))).collect()
+        });
+        class_ids.iter().zip(repaired).for_each(|(&class, result)| results[class as usize] = result);
     }
 
     /// Repairs each of `class_ids`, which index `outdated`, unless that exceeds `budget`. With a budget, it also
@@ -85,8 +164,13 @@ impl<'a> ParallelRun<'a> {
             }
             let outdated = class_ids.iter().flat_map(|&class| outdated[class as usize].as_deref()).collect_vec();
             let budget = budget.unwrap_or(u64::MAX);
-            let tables =
-                block.repair_tables((self.model, self.graph), (self.classes, class_ids), &outdated, difference, budget);
+            let tables = block.repair_tables(
+                (self.model, self.graph),
+                (self.classes, class_ids),
+                &outdated,
+                Some(difference),
+                budget,
+            );
             let saving = tables.iter().flatten().count() * fresh_cost / LANE_COUNT;
             balance.fetch_add(saving as isize - block.get_repair_cost() as isize, Ordering::Relaxed);
             tables.into_iter().zip(block.change_counts()).map(|(table, count)| Some((table?, count))).collect()
@@ -115,11 +199,6 @@ impl<'a> ParallelRun<'a> {
         };
         let results: Vec<_> = class_ids.par_chunks(LANE_COUNT).with_max_len(1).enumerate().map(run_block).collect();
         results.into_iter().flatten().collect()
-    }
-
-    fn converge_block(&self, block: &mut Block, class_ids: &[ClassId]) {
-        block.load_classes(self.model, self.graph, self.classes, class_ids);
-        block.converge_in_phases(self.model, self.graph);
     }
 
     /// If `is_rechecked`, the reference evaluator audits the first class too, unless the policy was compiled on another node.

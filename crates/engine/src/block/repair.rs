@@ -39,12 +39,11 @@ impl Block {
         (model, graph): (&Model, &Graph),
         (classes, class_ids): (&Classes, &[ClassId]),
         outdated: &[&OutdatedTable],
-        difference: &Difference,
+        difference: Option<&Difference>,
         budget: u64,
     ) -> Vec<Option<Arc<Table>>> {
         let tables: Vec<_> = outdated.iter().map(|outdated| outdated.table.clone()).collect();
         self.load_overlay((model, graph), (classes, class_ids), Arc::new(tables), budget);
-        let (prefixes, changes) = difference.list_block_changes(class_ids);
         for (lane, outdated) in outdated.iter().enumerate() {
             for &(router, slot) in &outdated.changed_slots {
                 let is_selected = outdated.table.get_slot(router as usize) == slot;
@@ -52,14 +51,17 @@ impl Block {
                 self.request_reselection(graph.get_node(router), 1 << lane);
             }
         }
-        let mut candidates = Vec::with_capacity(changes.len());
-        for (change, lanes) in changes {
-            metaroute_policy::poll_cancellation();
-            let node = graph.get_node(change.receiver);
-            let [selected, better] = self.assess_change((model, graph), (difference, &prefixes), change, lanes);
-            self.request_withdrawal(node, selected);
-            self.request_reselection(node, better);
-            candidates.push((node, change.slot, lanes));
+        let mut candidates = Vec::new();
+        if let Some(difference) = difference {
+            let (prefixes, changes) = difference.list_block_changes(class_ids);
+            for (change, lanes) in changes {
+                metaroute_policy::poll_cancellation();
+                let node = graph.get_node(change.receiver);
+                let [selected, better] = self.assess_change((model, graph), (difference, &prefixes), change, lanes);
+                self.request_withdrawal(node, selected);
+                self.request_reselection(node, better);
+                candidates.push((node, change.slot, lanes));
+            }
         }
         self.converge(model, graph);
         let outcome = self.audit_repair(model, graph, &candidates);

@@ -1,6 +1,9 @@
 //! Destination classes: prefixes that have the same live originations, and that the policy cannot tell apart.
 
 mod derive;
+mod exceptions;
+
+pub(crate) use exceptions::Exception;
 
 use crate::graph::Graph;
 use crate::{Findings, IndexSet, Model, Totals};

@@ -3,6 +3,7 @@
 mod assemble;
 mod code;
 mod extensions;
+mod fact_readers;
 mod field;
 mod functions;
 mod layout;
@@ -18,6 +19,7 @@ mod usage;
 
 pub(crate) use code::{Code, ExtensionId, Instruction};
 pub(crate) use extensions::{Extensions, Insertion};
+pub(crate) use fact_readers::FactReaders;
 pub(crate) use functions::Functions;
 pub(crate) use layout::{KeyMasks, Layout, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
 pub(crate) use prefix_tests::{PrefixInputs, PrefixTests};

@@ -71,6 +71,12 @@ impl PrefixTests {
         Test::clone(self.junctions.entry(key).or_insert(test.into()))
     }
 
+    /// Returns the tests of all lookups, except those of origin ASes.
+    pub(super) fn list_lookup_tests(&self) -> impl Iterator<Item = &Test> {
+        let dependents = self.dependents.values().flatten().map(|(_, test)| &**test);
+        self.lookups.iter().flat_map(|tests| &**tests).chain(dependents)
+    }
+
     fn insert_alternatives(&mut self, tests: Vec<Test>) -> TestKind {
         let (index, mut unconditional) = (self.lookups.len(), Vec::new());
         for test in tests {

@@ -108,6 +108,10 @@ impl RuleLists {
         self.tests[test as usize].list_required().into_iter().find(is_membership).cloned().map(Test::from)
     }
 
+    pub(super) fn len(&self) -> usize {
+        self.lists.len()
+    }
+
     pub(super) fn count_entries(&self, list: RuleListId) -> usize {
         self.lists[list as usize].entries.len()
     }

@@ -3,16 +3,17 @@
 use std::{fmt::Write, sync::Arc};
 
 use itertools::Itertools;
+use metaroute_engine::{LANE_COUNT, Progress, Simulation};
 use metaroute_network::Network;
 use metaroute_policy::Policy;
 use metaroute_testing::{TestRng, compile_policy, create_rng, for_each_seed};
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::shard_driver::ShardDriver;
-use crate::{apply_model, assert_stable_state, converge_simulation, create_model, derive_model};
+use crate::{apply_model, assert_stable_state, converge_simulation, create_model, derive_model, list_destinations};
 
 const ROUTER_COUNT: usize = 90;
-const PREFIX_COUNT: usize = 40;
+const PREFIX_COUNT: usize = 100;
 /// The routers below this index have rules of their own.
 const RULED_ROUTER_COUNT: usize = 8;
 const TAG_COUNT: usize = 100;
@@ -25,14 +26,15 @@ const VALLEY_RULES: [&str; 5] = [
     "route.descents > 30",
 ];
 
-/// Each router has providers and peers among the earlier ones.
-fn generate_hierarchy(rng: &mut TestRng) -> Network {
+/// Each router has providers and peers among the earlier ones. The last `origin_count` routers originate the prefixes.
+fn generate_hierarchy(rng: &mut TestRng, origin_count: usize) -> Network {
     let routers = (0..ROUTER_COUNT).map(|router| format!("n{router},{}", 1 + router * 9 / 10)).join("\n");
     let mut links = String::from("router,neighbor,relation\n");
     for (router, relation) in (1..ROUTER_COUNT).cartesian_product(["provider", "provider", "peer"]) {
         writeln!(links, "n{router},n{},{relation}", rng.random_range(0..router.div_ceil(3))).unwrap();
     }
-    let origins = (0..PREFIX_COUNT).map(|prefix| format!("10.{prefix}.0.0/16,n{}", rng.random_range(0..ROUTER_COUNT)));
+    let origins = (0..PREFIX_COUNT)
+        .map(|prefix| format!("10.{prefix}.0.0/16,n{}", ROUTER_COUNT - rng.random_range(1..=origin_count)));
     let origins = format!("prefix,router\n{}", origins.collect_vec().join("\n"));
     Network::from_csv(&format!("name,asn\n{routers}"), &links, &origins).unwrap()
 }
@@ -99,7 +101,7 @@ fn complete_policy(source: &str, rng: &mut TestRng) -> Arc<Policy> {
 fn each_edit_of_the_export_rule_matches_the_oracle() {
     for_each_seed(24, |seed| {
         let rng = &mut create_rng(seed);
-        let (network, source) = (generate_hierarchy(rng), generate_source(rng));
+        let (network, source) = (generate_hierarchy(rng, ROUTER_COUNT), generate_source(rng));
         let mut simulation = converge_simulation(&complete_policy(&source, rng), &network);
         for _ in 0..6 {
             assert_stable_state(&simulation);
@@ -112,8 +114,26 @@ fn each_edit_of_the_export_rule_matches_the_oracle() {
 fn shards_use_the_gates_of_the_full_graph() {
     for_each_seed(12, |seed| {
         let rng = &mut create_rng(seed);
-        let (network, source) = (generate_hierarchy(rng), generate_source(rng));
+        let (network, source) = (generate_hierarchy(rng, ROUTER_COUNT), generate_source(rng));
         let owners = (0..ROUTER_COUNT as u32).map(|router| router % 3).collect();
         ShardDriver::new(create_model(&complete_policy(&source, rng), &network), owners, 3).assert_convergence(rng);
     });
+}
+
+/// Rules that name prefixes split the few origins into many classes, most of which repair the table of another.
+#[test]
+fn exceptions_of_a_parent_class_match_the_oracle() {
+    let mut repaired_count = 0;
+    for_each_seed(24, |seed| {
+        let rng = &mut create_rng(seed);
+        let (network, source) = (generate_hierarchy(rng, 4), generate_source(rng));
+        let simulation = converge_simulation(&complete_policy(&source, rng), &network);
+        assert_stable_state(&simulation);
+        let totals = Simulation::compute_totals(simulation.model(), &list_destinations(&network), &Progress::default());
+        assert_eq!(&totals, simulation.totals());
+        let tables = (0..simulation.classes().len() as u32).map(|class| simulation.get_table(class)).collect_vec();
+        let shares_words = |&index: &usize| tables[..index].iter().any(|table| table.shares_words_with(tables[index]));
+        repaired_count += (0..tables.len()).filter(shares_words).count();
+    });
+    assert!(repaired_count > LANE_COUNT);
 }
