@@ -99,6 +99,7 @@ impl<'a> ParallelRun<'a> {
 
     /// Sets the result of each of `class_ids`, with a table if it `is_kept`.
     fn converge_from_empty(&self, class_ids: &[ClassId], is_kept: &[bool], results: &mut [Option<(ClassState, u64)>]) {
+        let class_ids = &self.order_by_reach(class_ids);
         let computed = self.map_blocks(class_ids, |block, index, class_ids| {
             block.load_classes(self.model, self.graph, self.classes, class_ids);
             block.converge_in_phases(self.model, self.graph);
@@ -115,6 +116,20 @@ impl<'a> ParallelRun<'a> {
             states.into_iter().zip(block.change_counts()).collect()
         });
         class_ids.iter().zip(computed).for_each(|(&class, result)| results[class as usize] = Some(result));
+    }
+
+    /// Moves the classes that reach few routers to the end, because a router pays for all lanes if one has a route.
+    fn order_by_reach(&self, class_ids: &[ClassId]) -> Vec<ClassId> {
+        if class_ids.len() <= 2 * LANE_COUNT {
+            return class_ids.to_vec();
+        }
+        let is_wide = self.run_blocks(class_ids, |block, _, class_ids| {
+            let lanes = block.probe_classes(self.model, self.graph, self.classes, class_ids);
+            (0..class_ids.len()).map(|lane| lanes >> lane & 1 == 1).collect()
+        });
+        let select_classes =
+            |expected| class_ids.iter().zip(&is_wide).filter(move |&(_, &is_wide)| is_wide == expected);
+        select_classes(true).chain(select_classes(false)).map(|(&class, _)| class).collect()
     }
 
     /// Sets the result of each of `exceptions` that has a small repair. Its route changes include those of its parent.
@@ -177,13 +192,26 @@ impl<'a> ParallelRun<'a> {
         })
     }
 
-    /// Calls `run` with a block, an index and that chunk of `class_ids`, and concatenates the results.
+    /// Like [`Self::run_blocks`], and reports the progress.
     fn map_blocks<T: Send>(
         &self,
         class_ids: &[ClassId],
         run: impl Fn(&mut Block, usize, &[ClassId]) -> Vec<T> + Sync,
     ) -> Vec<T> {
         self.progress.add_total(class_ids.len());
+        self.run_blocks(class_ids, |block, index, class_ids| {
+            let results = run(block, index, class_ids);
+            self.progress.add_done(class_ids.len());
+            results
+        })
+    }
+
+    /// Calls `run` with a block, an index and that chunk of `class_ids`, and concatenates the results.
+    fn run_blocks<T: Send>(
+        &self,
+        class_ids: &[ClassId],
+        run: impl Fn(&mut Block, usize, &[ClassId]) -> Vec<T> + Sync,
+    ) -> Vec<T> {
         let lock_idle_blocks = || self.idle_blocks.lock().expect("no thread panics with the lock");
         let run_block = |(index, class_ids): (usize, &[ClassId])| {
             let idle_block = lock_idle_blocks().pop();
@@ -194,7 +222,6 @@ impl<'a> ParallelRun<'a> {
             });
             let results = run(&mut block, index, class_ids);
             lock_idle_blocks().push(block);
-            self.progress.add_done(class_ids.len());
             results
         };
         let results: Vec<_> = class_ids.par_chunks(LANE_COUNT).with_max_len(1).enumerate().map(run_block).collect();

@@ -74,6 +74,8 @@ struct State {
     change_counts: LaneCounts,
     /// Whether the block converges in phases from empty tables, so that most nodes act in the order of their indexes.
     is_dense: bool,
+    /// Set by a probe, which leaves every lane of `routes` prohibited.
+    has_no_routes: bool,
     /// Set during a repair, in which only some of `routes` are valid.
     overlay: Option<Box<overlay::Overlay>>,
 }
@@ -85,7 +87,7 @@ impl State {
         self.withdrawn_lanes.fill(0);
         self.worklist.phase = LAST_PHASE;
         self.change_counts = LaneCounts::ZERO;
-        self.is_dense = false;
+        (self.is_dense, self.has_no_routes) = (false, false);
     }
 }
 
@@ -106,6 +108,7 @@ impl Block {
             changes: NodeLanes::new(node_count),
             change_counts: LaneCounts::ZERO,
             is_dense: false,
+            has_no_routes: false,
             overlay: None,
         };
         Self { instruction_set: InstructionSet::list_supported()[0], inputs, state, snapshot: Default::default() }
@@ -113,7 +116,7 @@ impl Block {
 
     /// Starts on the classes `class_ids`, with no routes. The previous block must have converged.
     pub(crate) fn load_classes(&mut self, model: &Model, graph: &Graph, classes: &Classes, class_ids: &[ClassId]) {
-        for row in self.state.routes.chunks_mut(model.layout.word_count) {
+        for row in self.state.routes.chunks_mut(model.layout.word_count).take_while(|_| !self.state.has_no_routes) {
             row[..model.layout.key_word_count].fill(NO_ROUTES);
         }
         self.state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
@@ -122,6 +125,32 @@ impl Block {
         self.load_inputs((model, graph), (classes, class_ids), None, |state, node, lane| {
             state.worklist.schedule_node(node).reselections |= 1 << lane;
         });
+    }
+
+    /// Returns the lanes of `class_ids` whose routes leave the levels of the schedule. Those of the others reach few routers.
+    /// It runs only the first phase. The block must be loaded before its next use.
+    pub(crate) fn probe_classes(
+        &mut self,
+        model: &Model,
+        graph: &Graph,
+        classes: &Classes,
+        class_ids: &[ClassId],
+    ) -> LaneMask {
+        self.load_classes(model, graph, classes, class_ids);
+        self.enter_phase(graph, ASCENT_PHASE);
+        self.converge(model, graph);
+        let (state, mut lanes) = (&mut self.state, 0);
+        state.worklist.drain_tasks(|node, tasks| {
+            lanes |= tasks.advertisements | tasks.reselections;
+            state.changes.insert(node, LaneMask::MAX);
+        });
+        while let Some((node, _)) = state.changes.pop() {
+            state.routes[node as usize * model.layout.word_count..][..model.layout.key_word_count].fill(NO_ROUTES);
+        }
+        state.postponed_advertisements.clear();
+        state.postponed_reselections.clear();
+        state.has_no_routes = true;
+        lanes
     }
 
     /// Exchanges the memory of the routes, and discards them. The block must be loaded before its next use.

@@ -66,6 +66,16 @@ impl Worklist {
         &mut self.tasks[node as usize]
     }
 
+    /// Removes the tasks of all nodes, and passes each to `visit`.
+    pub(super) fn drain_tasks(&mut self, mut visit: impl FnMut(NodeIndex, Tasks)) {
+        let mut start = 0;
+        while let Some(node) = self.find_first(start, self.tasks.len()) {
+            visit(node as NodeIndex, std::mem::take(&mut self.tasks[node]));
+            start = node + 1;
+        }
+        self.bitmap.fill(0);
+    }
+
     /// Makes the next `pop` start with the transit group. If `is_ascending`, each other group has one turn before it.
     pub(super) fn rewind(&mut self, graph: &Graph, is_ascending: bool) {
         let transit = graph.groups[graph.groups.len() - 1].clone();
