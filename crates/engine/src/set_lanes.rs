@@ -3,7 +3,8 @@
 //! Each takes a table lookup for each lane. The edges of a router repeat the same ones on the same sets, so each
 //! operation keeps its last operand and result in every lane, and looks up only the lanes whose operand has changed.
 
-use crate::compile::{Bits, MemberFilter, SetTable};
+use crate::IndexSet;
+use crate::compile::{Bits, MemberFilter, SetRecipe, SetTable};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
 use std::ops::{Deref, DerefMut};
 
@@ -38,6 +39,8 @@ struct Memos {
 pub(crate) struct SetLanes {
     table: SetTable,
     memos: Memos,
+    /// The result of each [`SetRecipe`] that has been computed.
+    recipe_sets: Vec<Option<u32>>,
 }
 
 impl Deref for SetLanes {
@@ -82,13 +85,28 @@ impl Memos {
 impl SetLanes {
     pub(crate) fn new(table: SetTable) -> Self {
         let items = vec![Memo { operands: NO_OPERANDS, results: NO_OPERANDS }; MEMO_COUNT];
-        Self { table, memos: Memos { keys: [None; MEMO_COUNT], items } }
+        Self { table, memos: Memos { keys: [None; MEMO_COUNT], items }, recipe_sets: Vec::new() }
     }
 
     /// Forgets the sets whose id exceeds `len`, and all results.
     pub(crate) fn truncate(&mut self, len: usize) {
         self.table.truncate(len);
         self.memos.keys.fill(None);
+        self.recipe_sets.clear();
+    }
+
+    /// Returns the set that item `index` of `recipes` gives.
+    #[inline(always)]
+    pub(crate) fn load_recipe(&mut self, recipes: &IndexSet<SetRecipe>, index: usize) -> u32 {
+        self.recipe_sets.get(index).copied().flatten().unwrap_or_else(|| self.compute_recipe(&recipes[index], index))
+    }
+
+    #[cold]
+    fn compute_recipe(&mut self, (first_set, changes): &SetRecipe, index: usize) -> u32 {
+        let change_set = |set, &(member, is_member): &(u32, bool)| self.table.set_membership(set, member, is_member);
+        let set = changes.iter().fold(*first_set, change_set);
+        self.recipe_sets.resize(self.recipe_sets.len().max(index + 1), None);
+        *self.recipe_sets[index].insert(set)
     }
 
     /// Returns the filter of `members`. It has no bits for most tests, whose members no set of the block has.

@@ -67,6 +67,11 @@ impl<S: Simd> Interpreter<'_, S> {
                         Instruction::ChangeSet { set, is_member, member } => {
                             self.change_sets(offer, self.get_set_bits(set), (member, is_member), lanes)
                         }
+                        Instruction::AssignSet { set, recipe } => {
+                            let (recipes, bits) = (&self.model.extensions.code.set_recipes, self.get_set_bits(set));
+                            let id = self.inputs.borrow_sets().load_recipe(recipes, recipe as usize);
+                            self.update_lanes(offer, lanes, bits, u64::from(id) << bits.shift());
+                        }
                         Instruction::IfTest(_) | Instruction::IfMember { .. } if passed & lanes == 0 => {}
                         Instruction::IfTest(index) => passed = self.run_stored_test(index, offer, passed & lanes),
                         Instruction::IfAbove { bits, max } => passed &= self.find_lanes_above(bits, max),

@@ -2,6 +2,7 @@
 
 use super::{Bits, Code, Instruction, Layout, RuleLists, ShortBits, Stage, Step, Test, TestKind};
 use metaroute_policy::ir::compute_fingerprint;
+use smallvec::SmallVec;
 
 /// A step with more entries than this runs from its [`RuleLists`], which skip most of them.
 const MAX_ROUTINE_ENTRY_COUNT: usize = 48;
@@ -21,7 +22,43 @@ struct Routine {
 }
 
 impl Assembler<'_> {
-    pub(super) fn assemble_step(&mut self, step: &Step) -> Instruction {
+    pub(super) fn assemble_steps(&mut self, mut steps: &[Step]) -> SmallVec<[Instruction; 4]> {
+        let mut instructions = SmallVec::new();
+        while let Some(step) = steps.split_off_first() {
+            let instruction = self.fold_set_changes(step, &mut steps, &mut instructions);
+            instructions.push(instruction.unwrap_or_else(|| self.assemble_step(step)));
+        }
+        instructions
+    }
+
+    /// If `step` assigns an interned set that the first of the `later` steps change, removes those and returns one instruction
+    /// for all. It appends the updates of other words among them to `instructions`.
+    fn fold_set_changes(
+        &mut self,
+        step: &Step,
+        later: &mut &[Step],
+        instructions: &mut SmallVec<[Instruction; 4]>,
+    ) -> Option<Instruction> {
+        let &Step::Update { ref test, cleared, addend } = step else { return None };
+        let set = self.layout.dynamic_sets.iter().position(|&bits| bits == cleared && *test == Test::ALWAYS)? as u8;
+        let mut changes = Vec::new();
+        while let Some(step) = later.first() {
+            match *step {
+                Step::ChangeSet { bits, member, is_member } if bits == cleared => changes.push((member, is_member)),
+                Step::Update { ref test, cleared: other, .. }
+                    if *test == Test::ALWAYS && other.word != cleared.word =>
+                {
+                    instructions.push(self.assemble_step(step))
+                }
+                _ => break,
+            }
+            *later = &later[1..];
+        }
+        let recipe = Some(((addend >> cleared.shift()) as u32, changes)).filter(|(_, changes)| !changes.is_empty())?;
+        Some(Instruction::AssignSet { set, recipe: self.code.set_recipes.insert_full(recipe).0 as u32 })
+    }
+
+    fn assemble_step(&mut self, step: &Step) -> Instruction {
         if let Some(instruction) = self.find_simple_instruction(step) {
             return instruction;
         }

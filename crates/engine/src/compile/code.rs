@@ -4,8 +4,9 @@
 //! a compound step is a *routine* in the same array, stored once. The routines that only one arc has thus lie just before
 //! its extension, and one prefetch loads them all. See `journal/wide-routes.md` and `journal/stepped-edges.md`.
 
-use super::set_table::MemberIndex;
+use super::set_table::{MemberIndex, SetId};
 use super::{ShortBits, Stage, Step};
+use crate::IndexSet;
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
@@ -60,6 +61,11 @@ pub(crate) enum Instruction {
         is_member: bool,
         member: MemberIndex,
     },
+    /// Assigns the result of the [`SetRecipe`] with this index.
+    AssignSet {
+        set: u8,
+        recipe: u32,
+    },
     /// Runs the test of the [`Step::Prohibit`] with this index.
     IfTest(u32),
     IfAbove {
@@ -101,11 +107,15 @@ impl Instruction {
     }
 }
 
+/// A constant set, and the members that are then inserted into it or removed. A block computes the result once.
+pub(crate) type SetRecipe = (SetId, Vec<(MemberIndex, bool)>);
+
 /// It only grows, so a copy keeps every id valid.
 #[derive(Clone, Default)]
 pub(crate) struct Code {
     pub(crate) instructions: Vec<Instruction>,
     pub(crate) steps: Vec<Arc<Step>>,
+    pub(crate) set_recipes: IndexSet<SetRecipe>,
     step_indexes: HashMap<Fingerprint, u32>,
     /// The instruction for each compound step.
     pub(super) calls: HashMap<Fingerprint, Instruction>,

@@ -109,7 +109,7 @@ impl Fragments<'_> {
         }
         let mut assembler =
             Assembler { layout: self.layout, rule_lists: &self.lowering.rule_lists, code: &mut self.code };
-        let instructions = steps.iter().map(|step| assembler.assemble_step(step)).collect();
+        let instructions = assembler.assemble_steps(&steps);
         Fragment { instructions, operand, insertion: None, masks_operand }
     }
 

@@ -94,6 +94,7 @@ impl Search<'_> {
                 | Instruction::ProhibitMember { .. }
                 | Instruction::Update { .. }
                 | Instruction::ChangeSet { .. }
+                | Instruction::AssignSet { .. }
                 | Instruction::IfAbove { .. }
                 | Instruction::IfAtMost { .. }
                 | Instruction::IfMember { .. }

@@ -17,7 +17,7 @@ mod steps;
 mod update;
 mod usage;
 
-pub(crate) use code::{Code, ExtensionId, Instruction};
+pub(crate) use code::{Code, ExtensionId, Instruction, SetRecipe};
 pub(crate) use extensions::{Extensions, Insertion};
 pub(crate) use fact_readers::FactReaders;
 pub(crate) use functions::Functions;

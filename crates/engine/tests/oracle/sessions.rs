@@ -83,7 +83,7 @@ fn generate_source(rng: &mut TestRng) -> String {
         let descents = distance(max = 40) {{ originate 0  extend if link.relation == customer then keep else add 1 }}
         let communities = tags(0..1000, rank = none) {{
           originate {{}}
-          extend do {{ match link.relation {{ provider => insert 1, peer => insert 2, _ => keep }}, {tag_rules} }}
+          extend do {{ match link.relation {{ provider => insert 1, peer => do {{ set {{3, 4}}, insert 2, insert router.asn, remove 3 }}, _ => keep }}, {tag_rules} }}
         }}
         policy sessions = filter(lex(path, cost, descents, communities)) {{
           deny route.path has router.asn
