@@ -44,22 +44,20 @@ class Editor:
     """Learns the outcome of each change before it makes the next, so it always knows its base."""
 
     def __init__(self, client: Client, name: str) -> None:
-        self._client = client
+        self._client, self._name = client, name
         self._directory = client.cluster.directory / "clients" / name
         token_path = self._directory.with_suffix(".token")
         token_path.write_text(client.run_command("token create", {"token": name}, name, "--right=deploy")[1]["token"])
         self._token_flag = f"--token-file={token_path}"
         self._pulls: list[Json] = []
         self._base: Content = {}
-        # The versions that were committed from the directory since its last `pull`.
-        self._earlier_versions: list[int] = []
         self.pull_newest()
 
     def pull_newest(self) -> None:
         pull = self._client.repeat_until_decided(lambda: pull_version(self._client, self._directory))
         if pull.exit_status == 0:
             self._pulls.append(pull.reply)
-            self._base, self._earlier_versions = pull.reply["content"], []
+            self._base = pull.reply["content"]
 
     def add_declaration(self, generator: random.Random) -> None:
         serial = next(self._client.serials)
@@ -86,12 +84,12 @@ class Editor:
         target = generator.choice(self._pulls[-2:])
         flags = ["--inventory"] if generator.random() < 0.5 else []
         submitted = target["content"] if flags else {"policy": target["content"]["policy"]}
-        request = {"submitted": submitted, "target_version": target["version"]}
+        request = {"submitted": submitted}
         self._deploy_change("rollback", request, [target["version"], *flags], generator)
         self.pull_newest()
 
     def submit_copy(self, generator: random.Random) -> None:
-        """Submits an unedited or unsafe policy with no base. It must not undo what others have deployed since."""
+        """Submits an unedited or unsafe policy with no base. It must not replace another author's version."""
         self.pull_newest()
         path, version = self._directory.with_suffix(".copy") / "policy.mr", self._pulls[-1]["version"]
         path.parent.mkdir(exist_ok=True)
@@ -116,20 +114,7 @@ class Editor:
         base = {part: self._base[part] for part in edit}
         submitted = {part: base[part] | values for part, values in edit.items()}
         write_content(self._client, self._directory, submitted)
-        # A rollout of a pulled policy also includes the pulled inventory.
-        pulled, parts = self._pulls[-1]["content"], self._base if "policy" in edit else base
-        earlier_edits = {
-            part: {
-                name: value for name, value in values.items() - pulled[part].items() if name not in edit.get(part, {})
-            }
-            for part, values in parts.items()
-        }
-        request = {
-            "earlier_edits": earlier_edits,
-            "earlier_versions": list(self._earlier_versions),
-            "base": base,
-            "submitted": submitted,
-        }
+        request = {"base": base, "submitted": submitted}
         policy, network = self._directory / "policy.mr", self._directory / "network"
         arguments: list[object] = (
             [policy, "--network", network] if len(edit) == 2 else [policy if "policy" in edit else network]
@@ -146,7 +131,6 @@ class Editor:
         change = self._deploy_change("rollout" if "policy" in edit else "network update", request, arguments, generator)
         if is_committed := change.reply.get("state") in ("committed", "deployed"):
             self._base = self._base | submitted
-            self._earlier_versions.append(change.reply["version"])
         else:
             write_content(self._client, self._directory, base)
         if not is_committed or (generator and generator.random() < 0.3):
@@ -157,7 +141,7 @@ class Editor:
         self, command: str, request: Json, arguments: list[object], generator: random.Random | None
     ) -> Operation:
         serial = next(self._client.serials)
-        request = {"serial": serial, "is_safe": True, **request}
+        request = {"serial": serial, "author": self._name, "is_safe": True, **request}
         arguments = [*arguments, *format_change_flags(serial), self._token_flag]
         timeout = generator.choice(TIMEOUTS_SECONDS) if generator else DEFAULT_TIMEOUT_SECONDS
 

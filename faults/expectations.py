@@ -69,13 +69,10 @@ def map_serials_to_first_attempts(history: History) -> dict[int, Operation]:
     return {change.request["serial"]: change for change in reversed(history.select_operations(*CHANGE_COMMANDS))}
 
 
-def map_rollbacks_to_targets(history: History) -> dict[int, int]:
-    """Returns, for each version that a rollback created, the version that it restored."""
-    requests = (rollback.request for rollback in history.select_operations("rollback"))
-    targets = {request["serial"]: request["target_version"] for request in requests}
-    return {
-        version: targets[serial] for version, serial in map_versions_to_serials(history).items() if serial in targets
-    }
+def map_versions_to_authors(history: History) -> dict[int, str | None]:
+    attempts = map_serials_to_first_attempts(history)
+    serials = map_versions_to_serials(history)
+    return {version: attempts[serial].request.get("author") for version, serial in serials.items()}
 
 
 def compute_contents(history: History) -> dict[int, Content]:

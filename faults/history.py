@@ -26,9 +26,7 @@ class Operation:
     reply: Json
 
     def __str__(self) -> str:
-        request = {
-            key: value for key, value in self.request.items() if key not in ("earlier_edits", "base", "submitted")
-        }
+        request = {key: value for key, value in self.request.items() if key not in ("base", "submitted")}
         return f"{self.command} {json.dumps(request)} at {self.start:.2f}..{self.end:.2f} s"
 
 

@@ -2,37 +2,35 @@
 
 from collections.abc import Iterator
 
-from faults.contents import Content, apply_change, has_rolled_back_edit, has_undone_edit
+from faults.contents import Content, apply_change
 from faults.expectations import (
     compute_contents,
     list_version_records,
-    map_rollbacks_to_targets,
     map_serials_to_first_attempts,
+    map_versions_to_authors,
 )
 from faults.history import History, Json
 
 CONFLICT_REASON = "cannot be merged"
-UNDONE_EDIT_REASON = "still has an edit"
+NO_BASE_REASON = "has no base version"
 
 
 def is_conflict(verdict: Json) -> bool:
-    return any(text in (verdict.get("reason") or "") for text in (CONFLICT_REASON, UNDONE_EDIT_REASON))
+    return CONFLICT_REASON in (verdict.get("reason") or "")
 
 
 def list_required_refusals(
-    request: Json, newest_version: int, contents: dict[int, Content], rollback_targets: dict[int, int]
+    request: Json, newest_version: int, contents: dict[int, Content], authors: dict[int, str | None]
 ) -> list[str]:
     """Returns a part of each reason for which `request` must be refused at `newest_version`."""
     if request.get("expect_version", newest_version) != newest_version:
         return ["expect"]
     if (newest := contents.get(newest_version)) is None:
         return []
-    changed = apply_change(request, newest)
-    is_rolled_back = has_rolled_back_edit(request, newest_version, contents, rollback_targets)
+    is_replacement = request.get("is_unedited_copy") and newest_version > min(contents)
     reasons = {
-        CONFLICT_REASON: changed is None,
-        UNDONE_EDIT_REASON: has_undone_edit(request, newest) or is_rolled_back,
-        "would undo": request.get("is_unedited_copy") and changed != newest,
+        CONFLICT_REASON: apply_change(request, newest) is None,
+        NO_BASE_REASON: is_replacement and authors.get(newest_version) != request["author"],
     }
     return [reason for reason, applies in reasons.items() if applies]
 
@@ -40,11 +38,11 @@ def list_required_refusals(
 def check_merges(history: History, _oracle: object) -> Iterator[str]:
     contents, attempts = compute_contents(history), map_serials_to_first_attempts(history)
     records = {verdict["version"]: (serial, verdict) for _, serial, verdict in list_version_records(history)}
-    previous_version, rollbacks = 0, map_rollbacks_to_targets(history)
+    previous_version, authors = 0, map_versions_to_authors(history)
     for version, (serial, verdict) in sorted(records.items()):
         if verdict["base_version"] < previous_version:
             yield f"version {version} was judged against version {verdict['base_version']}, not {previous_version}"
-        elif reasons := list_required_refusals(attempts[serial].request, verdict["base_version"], contents, rollbacks):
+        elif reasons := list_required_refusals(attempts[serial].request, verdict["base_version"], contents, authors):
             yield f"{attempts[serial]}: committed as version {version}, expected a refusal with {reasons[0]!r}"
         previous_version = version
 

@@ -12,8 +12,8 @@ from faults.expectations import (
     list_deployments,
     list_newest_versions,
     list_running_states,
-    map_rollbacks_to_targets,
     map_serials_to_first_attempts,
+    map_versions_to_authors,
     map_versions_to_serials,
 )
 from faults.history import CHANGE_COMMANDS, History
@@ -36,7 +36,7 @@ def check_acknowledgments(history: History, _oracle: object) -> Iterator[str]:
 
 def check_refusals(history: History, _oracle: object) -> Iterator[str]:
     """A refusal for an audit violation or a digest mismatch hides a wrong table from every other checker."""
-    contents, rollback_targets = compute_contents(history), map_rollbacks_to_targets(history)
+    contents, authors = compute_contents(history), map_versions_to_authors(history)
     attempts = history.select_operations("verify", *CHANGE_COMMANDS)
     for refusal in (attempt for attempt in attempts if attempt.reply.get("state") == "refused"):
         deadline = min(
@@ -49,7 +49,7 @@ def check_refusals(history: History, _oracle: object) -> Iterator[str]:
             if "expect_version" in refusal.request:
                 # The refusal keeps the dry run against the expected version, if another version followed that.
                 newest_version = max(list_newest_versions(history, refusal))
-            expected = list_required_refusals(refusal.request, newest_version, contents, rollback_targets)
+            expected = list_required_refusals(refusal.request, newest_version, contents, authors)
             if not any(reason in refusal.reply["reason"] for reason in expected):
                 yield f"{refusal}: refused for a reason other than its timeout or a conflict: {refusal.reply['reason']}"
         elif refusal.end < deadline:

@@ -2,7 +2,6 @@
 
 from faults.checks import durability, edits, rollouts, routes
 from faults.contents import UNKNOWN_VARIANT
-from faults.history import Operation
 from faults.policies import Policies
 from faults.tests.fixtures import HistoryTest, create_verdict
 
@@ -49,10 +48,10 @@ class EditTest(HistoryTest):
         self.submitted["policy"]["variant"] = 2
         self.assert_violation(edits.check_merges, "cannot be merged")
 
-    def test_undone_edit_is_left_out(self) -> None:
-        base = {"policy": {"variant": 1, "5": 5}}
-        self.edit.request |= {"earlier_edits": {"policy": {"5": 5}}, "base": base, "submitted": base}
-        self.assert_violation(edits.check_merges, "still has an edit")
+    def test_copy_may_replace_a_version_of_its_author(self) -> None:
+        self.edit.request = {"serial": 7, "author": "ada", "submitted": self.submitted, "is_unedited_copy": True}
+        self.rollout.request["author"] = "ada"
+        self.assert_no_violation(edits.check_merges)
 
     def test_conflict_passes_a_dry_run(self) -> None:
         self.verify.request["base"] = self.edit.request["base"]
@@ -60,8 +59,8 @@ class EditTest(HistoryTest):
         self.assert_violation(rollouts.check_verdicts, "despite a conflict")
 
     def test_stale_copy_is_committed(self) -> None:
-        for flags, reason in (({"is_unedited_copy": True}, "would undo"), ({"expect_version": 1}, "expect")):
-            self.edit.request = {"serial": 7, "submitted": {"policy": {"variant": 0}}, **flags}
+        for flags, reason in (({"is_unedited_copy": True}, "has no base"), ({"expect_version": 1}, "expect")):
+            self.edit.request = {"serial": 7, "author": "ada", "submitted": {"policy": {"variant": 0}}, **flags}
             self.assert_violation(edits.check_merges, f"a refusal with '{reason}")
 
     def test_refusal_requires_a_real_conflict(self) -> None:
@@ -85,79 +84,3 @@ class EditTest(HistoryTest):
         text = policies.format_policy(values)
         self.assertEqual(policies.parse_policy(text), values)
         self.assertEqual(policies.parse_policy("x" + text)["variant"], UNKNOWN_VARIANT)
-
-
-class UndoneVariantTest(HistoryTest):
-    def setUp(self) -> None:
-        """Version 4 sets the inventory's variant and a cell, and version 5 undoes only the variant."""
-        super().setUp()
-        self.add_change(4, submitted={"inventory": {"variant": 1, "a": 4}}).reply["base_version"] = 2
-        self.reversal = self.add_change(5, submitted={"inventory": {"variant": 0, "a": 4}}, target_version=4)
-        base = {"inventory": {"variant": 1, "a": 4}}
-        submitted = {"inventory": {**base["inventory"], "b": 6}}
-        self.edit = self.add_change(6, base=base, submitted=submitted, earlier_edits=base, earlier_versions=[4])
-
-    def add_change(self, version: int, **request: object) -> Operation:
-        verdict = create_verdict("deployed", version)
-        return self.add_operation("network update", 200 + 2 * version, verdict, serial=version, **request)
-
-    def test_commit_is_a_violation_only_after_a_rollback(self) -> None:
-        self.assert_no_violation(edits.check_merges)
-        self.reversal.command = "rollback"
-        self.assert_violation(edits.check_merges, "still has an edit")
-
-    def test_refusal_is_a_violation_only_after_an_ordinary_edit(self) -> None:
-        self.edit.reply.update(state="refused", reason="the inventory still has an edit that version 5 undid")
-        self.assert_violation(rollouts.check_refusals, "other than its timeout")
-        self.reversal.command = "rollback"
-        self.assert_no_violation(rollouts.check_refusals)
-
-    def test_refusal_after_a_rollback_that_kept_the_edit(self) -> None:
-        self.edit.reply.update(state="refused", reason="the inventory still has an edit that version 5 undid")
-        self.reversal.command, self.reversal.request["submitted"]["inventory"]["variant"] = "rollback", 1
-        self.assert_violation(rollouts.check_refusals, "other than its timeout")
-
-
-class OverwrittenCellTest(HistoryTest):
-    def setUp(self) -> None:
-        """Versions 4, 5, 6 and 8 set one cell, and version 7 restores version 2. The files still have version 5."""
-        super().setUp()
-        self.changes = {}
-        for version in range(4, 9):
-            verdict, submitted = create_verdict("deployed", version), {"inventory": {"variant": 0, "a": version}}
-            self.changes[version] = self.add_operation(
-                "network update", 200 + 2 * version, verdict, serial=version, submitted=submitted
-            )
-        self.changes[4].reply["base_version"] = 2
-        self.replace_by_rollback(7, 2, {"variant": 0})
-        base = {"inventory": {"variant": 0, "a": 5}}
-        self.edit = self.add_operation("network update", 220, create_verdict("deployed", 9), serial=9, base=base)
-        self.edit.request["submitted"] = {"inventory": {**base["inventory"], "b": 9}}
-        self.edit.request |= {"earlier_edits": {"inventory": {"a": 5}}, "earlier_versions": [5]}
-
-    def replace_by_rollback(self, version: int, target_version: int, inventory: dict[str, int]) -> None:
-        self.changes[version].command = "rollback"
-        self.changes[version].request |= {"target_version": target_version, "submitted": {"inventory": inventory}}
-
-    def refuse_edit(self) -> None:
-        self.edit.reply.update(state="refused", reason="the inventory still has an edit that version 7 undid")
-
-    def assert_merge_is_required(self) -> None:
-        self.assert_no_violation(edits.check_merges)
-        self.refuse_edit()
-        self.assert_violation(rollouts.check_refusals, "other than its timeout")
-
-    def test_commit_is_a_violation(self) -> None:
-        self.assert_violation(edits.check_merges, "still has an edit")
-
-    def test_refusal_is_no_violation(self) -> None:
-        self.refuse_edit()
-        self.assert_no_violation(rollouts.check_refusals)
-
-    def test_rollback_to_the_edit(self) -> None:
-        self.replace_by_rollback(7, 5, {"variant": 0, "a": 5})
-        self.assert_merge_is_required()
-
-    def test_rollback_that_a_later_rollback_undid(self) -> None:
-        self.replace_by_rollback(8, 6, {"variant": 0, "a": 6})
-        self.assert_merge_is_required()

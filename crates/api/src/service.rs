@@ -112,7 +112,7 @@ pub trait ControlPlane: NetworkReader {
     async fn stream_diff(&self, caller: Caller, request: DiffRequest) -> ApiResult<CsvStream>;
 
     /// Returns the policy and the inventory of a version.
-    async fn pull_version(&self, caller: Caller, request: PullRequest) -> ApiResult<VersionFiles>;
+    async fn pull_version(&self, request: PullRequest) -> ApiResult<VersionFiles>;
 
     /// Lists committed versions.
     async fn get_history(&self, query: HistoryQuery) -> ApiResult<History>;

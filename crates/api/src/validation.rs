@@ -107,10 +107,6 @@ impl Validate for RolloutRequest {
         let checkouts = self.base.policy_checkout.iter().chain(&self.base.network_checkout);
         for checkout in checkouts.clone() {
             require!(
-                checkout.id.len().max(checkout.pull_id.as_ref().map_or(0, String::len)) <= MAX_REQUEST_ID_BYTES,
-                "the id or pull_id of a checkout exceeds {MAX_REQUEST_ID_BYTES} bytes"
-            );
-            require!(
                 serde_json::to_vec(checkout).is_ok_and(|json| json.len() <= MAX_CHECKOUT_BYTES),
                 "the submissions of a checkout exceed {MAX_CHECKOUT_BYTES} bytes; run `pull --out DIR`"
             );

@@ -1,30 +1,59 @@
-//! Times the merge and the diffs of each edit into the result of those before it: `benchmark_merge BASE.mr EDIT.mr EDIT.mr...`.
+//! Times the stages of merging edits of one base: `benchmark_merge NETWORK BASE.mr EDIT.mr EDIT.mr...`.
+//!
+//! The first 16 edits are deployed one after another. Each further edit is merged into their result.
 
 use itertools::Itertools;
-use metaroute_merge::{Comparison, SourceDiff, merge_sources};
-use metaroute_policy::{LoadError, Sources};
-use std::{hint::black_box, path::Path, time::Instant};
+use metaroute_merge::{CheckError, ItemDiff, MergeVersions, SourceDiff, check_merge, merge_sources};
+use metaroute_network::NetworkFiles;
+use metaroute_policy::{Sources, Timings, compile, time_stage};
+use std::collections::BTreeMap;
+use std::{error::Error, hint::black_box, path::Path};
 
-fn main() -> Result<(), LoadError> {
-    let policies: Vec<_> = std::env::args().skip(1).map(|path| Sources::load(Path::new(&path))).try_collect()?;
-    let (base, edits) = policies.split_first().expect("usage: benchmark_merge BASE.mr EDIT.mr EDIT.mr...");
-    let (mut merge_times, mut diff_times) = (Vec::new(), Vec::new());
-    let deployed = &mut base.clone();
-    for local in edits {
-        let start = Instant::now();
-        let merge = merge_sources(base, local, deployed);
-        merge_times.push(start.elapsed());
-        let start = Instant::now();
-        black_box((SourceDiff::compute(deployed, &merge.result), Comparison::from_sources(deployed, &merge.result)));
-        diff_times.push(start.elapsed());
-        merge.conflicts.iter().for_each(|conflict| println!("{conflict}"));
-        if merge.conflicts.is_empty() {
-            *deployed = merge.result;
+const DEPLOYED_COUNT: usize = 16;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let arguments = std::env::args().skip(1).collect_vec();
+    let [network, base, edits @ ..] = &arguments[..] else {
+        return Err("usage: benchmark_merge NETWORK BASE.mr EDIT.mr EDIT.mr...".into());
+    };
+    let (network, base) = (NetworkFiles::read(Path::new(network))?.parse()?, Sources::load(Path::new(base))?);
+    let (mut deployed, mut times) = (compile(&base)?, BTreeMap::<String, Vec<f64>>::new());
+    for (index, path) in edits.iter().enumerate() {
+        let local = Sources::load(Path::new(path))?;
+        // A leader has hashed the texts before it merges them.
+        local.files.values().for_each(|text| _ = text.fingerprint());
+        let versions = MergeVersions { base: &base, local: &local, deployed: &deployed.sources };
+        let (result, timings) = Timings::record(|| {
+            let merge = time_stage("merge the texts", || merge_sources(versions));
+            if let Some(conflict) = merge.conflicts.first() {
+                return Err(conflict.to_string());
+            }
+            let (old, new) = (versions.deployed, &merge.result);
+            time_stage("diff", || black_box((SourceDiff::compute(old, new), ItemDiff::from_sources(old, new))));
+            let merged = time_stage("compile the result", || compile(new)).map_err(|errors| errors.to_string())?;
+            match check_merge(versions, &merged, Some(&network)) {
+                Ok(()) => Ok(merged),
+                Err(CheckError::Conflict(conflict)) => Err(conflict.to_string()),
+                Err(CheckError::InvalidLocal(errors) | CheckError::InvalidVersion(errors)) => Err(errors.to_string()),
+            }
+        });
+        println!("{path}: {}", timings.0.iter().map(|stage| format!("{:.1}", 1000.0 * stage.seconds)).format(" "));
+        for stage in timings.0.into_iter().filter(|_| index >= DEPLOYED_COUNT) {
+            times.entry(stage.stage).or_default().push(1000.0 * stage.seconds);
+        }
+        match result {
+            Ok(merged) if index < DEPLOYED_COUNT => deployed = merged,
+            Ok(_) => {}
+            Err(reason) => println!("{reason}"),
         }
     }
-    for (name, mut times) in [("merge", merge_times), ("diffs", diff_times)] {
-        times.sort();
-        println!("{name}: median {:?}, maximum {:?}", times[times.len() / 2], times[times.len() - 1]);
+    for (stage, mut times) in times {
+        times.sort_by(f64::total_cmp);
+        let [median, ninth_decile, maximum] = [50, 90, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+        println!("{stage}: median {median:.1} ms, 90% {ninth_decile:.1} ms, maximum {maximum:.1} ms");
     }
     Ok(())
 }

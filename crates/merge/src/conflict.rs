@@ -7,6 +7,36 @@ use std::fmt;
 pub(crate) const MAX_CONFLICT_COUNT: usize = 10;
 pub(crate) const MAX_EXCERPT_BYTES: usize = 200;
 
+/// The indexes of the versions, for code that treats them alike.
+pub(crate) const BASE: usize = 0;
+pub(crate) const LOCAL: usize = 1;
+pub(crate) const DEPLOYED: usize = 2;
+pub(crate) const MERGED: usize = 3;
+
+/// The inputs of a three-way merge.
+#[derive(Clone, Copy, Debug)]
+pub struct MergeVersions<T> {
+    pub base: T,
+    /// The edit of `base` that is to be merged.
+    pub local: T,
+    /// What others have made of `base`.
+    pub deployed: T,
+}
+
+impl<T> MergeVersions<T> {
+    pub fn map<U>(self, mut convert: impl FnMut(T) -> U) -> MergeVersions<U> {
+        MergeVersions { base: convert(self.base), local: convert(self.local), deployed: convert(self.deployed) }
+    }
+
+    pub fn as_ref(&self) -> MergeVersions<&T> {
+        MergeVersions { base: &self.base, local: &self.local, deployed: &self.deployed }
+    }
+
+    pub fn swap_sides(self) -> Self {
+        Self { local: self.deployed, deployed: self.local, ..self }
+    }
+}
+
 /// The result of a three-way merge.
 #[derive(Clone, Debug)]
 pub struct Merge<T> {
@@ -37,6 +67,10 @@ impl Excerpt {
         Self { line: None, text: abbreviate_text(text, MAX_EXCERPT_BYTES) }
     }
 
+    pub(crate) fn format_with_file(&self, file: &str) -> String {
+        format!("{file}{}: {}", self.line.map(|line| format!(":{line}")).unwrap_or_default(), self.text)
+    }
+
     /// The line of `text` at the byte `offset`. A long line is shown from `offset`.
     pub(crate) fn from_offset(text: &str, offset: usize) -> Self {
         let line_start = text[..offset].rfind('\n').map_or(0, |index| index + 1);
@@ -60,21 +94,13 @@ impl Conflict {
         let conflict = Self::describe_file(file, cause);
         if is_local { Self { local: conflict.deployed, deployed: conflict.local, ..conflict } } else { conflict }
     }
-
-    /// Whether `other` is the same conflict, perhaps at other line numbers.
-    pub fn has_same_texts(&self, other: &Self) -> bool {
-        let [left, right] = [self, other]
-            .map(|conflict| (&conflict.file, &conflict.local, conflict.deployed.as_ref().map(|excerpt| &excerpt.text)));
-        left == right
-    }
 }
 
 /// One indented line for each side.
 impl fmt::Display for Conflict {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let describe_side = |excerpt: &Option<Excerpt>| match excerpt {
-            Some(Excerpt { line: Some(line), text }) => format!("{}:{line}: {text}", self.file),
-            Some(Excerpt { line: None, text }) => format!("{}: {text}", self.file),
+            Some(excerpt) => excerpt.format_with_file(&self.file),
             None => format!("{}: removed", self.file),
         };
         write!(formatter, "  yours:  {}\n  theirs: {}", describe_side(&self.local), describe_side(&self.deployed))

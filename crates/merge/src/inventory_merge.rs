@@ -3,7 +3,7 @@
 use crate::conflict::{MAX_CONFLICT_COUNT, MAX_EXCERPT_BYTES, merge_value};
 use crate::inventory_check::check_inventories;
 use crate::source_diff::abbreviate_text;
-use crate::{Conflict, Excerpt, Merge};
+use crate::{Conflict, Excerpt, Merge, MergeVersions};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{DEMANDS_FILE, InventoryRow, Network, NetworkError, NetworkFiles, Table};
@@ -20,7 +20,7 @@ pub struct MergedInventory {
 }
 
 /// Applies the edit from `base` to `local` to `deployed`. A result that fails a separate check has a conflict.
-pub fn merge_inventories(base: &Network, local: &Network, deployed: &Network) -> Merge<MergedInventory> {
+pub fn merge_inventories(MergeVersions { base, local, deployed }: MergeVersions<&Network>) -> Merge<MergedInventory> {
     let prefixes = [[base, local], [local, base], [base, deployed], [deployed, base]]
         .into_iter()
         .flat_map(|[own, other]| own.list_differing_destinations(other).map(|id| own.get_prefix(id)))

@@ -38,10 +38,12 @@ pub(crate) struct FileVersions<'a, const N: usize> {
 /// Lists every file of `policies`, the root first.
 pub(crate) fn align_files<const N: usize>(policies: [&Sources; N]) -> impl Iterator<Item = FileVersions<'_, N>> {
     let texts = policies.map(|policy| policy.files.get(&policy.root));
-    let names = policies.into_iter().map(|policy| policy.files.keys().filter(move |name| **name != policy.root));
-    let others = names.kmerge().dedup().map(move |name| FileVersions {
-        name: Some(name.as_str()),
-        texts: policies.map(|policy| policy.files.get(name).filter(|_| *name != policy.root)),
+    let mut files =
+        policies.map(|policy| policy.files.iter().filter(move |(name, _)| **name != policy.root).peekable());
+    let others = std::iter::from_fn(move || {
+        let name = files.iter_mut().filter_map(|files| Some(files.peek()?.0)).min()?;
+        let texts = files.each_mut().map(|files| files.next_if(|file| file.0 == name).map(|file| file.1));
+        Some(FileVersions { name: Some(name.as_str()), texts })
     });
     std::iter::once(FileVersions { name: None, texts }).chain(others)
 }

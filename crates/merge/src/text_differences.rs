@@ -60,7 +60,7 @@ pub(crate) fn list_changed_regions(texts: [Option<&SourceText>; 2]) -> Vec<Chang
 
 #[cfg(test)]
 mod tests {
-    use crate::{Comparison, SourceDiff};
+    use crate::{ItemDiff, SourceDiff};
     use metaroute_policy::Sources;
     use proptest::prelude::*;
 
@@ -78,10 +78,9 @@ mod tests {
             }
             let [old, new] = [old, new].map(|lines| Sources::from_text("a.mr", lines.concat()));
             prop_assert_eq!(SourceDiff::compute(&old, &new).text, expected);
-            let earlier = Comparison::from_sources(&old, &new).to_change_set();
-            let describe = |(count, index)| format!("removes a.mr:{}: deny new_{count}", 10 * index + count + 1);
+            let describe = |(count, index)| format!("a.mr:{}: deny new_{count}", 10 * index + count + 1);
             let expected = Vec::from_iter(indexes.iter().enumerate().map(describe));
-            prop_assert_eq!(Comparison::from_sources(&new, &old).take_reversals(&earlier, false), expected);
+            prop_assert_eq!(Vec::from_iter(ItemDiff::from_sources(&new, &old).lines.iter().map(ToString::to_string)), expected);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Diffs and merges of inventories.
 
-use metaroute_merge::{Comparison, InventoryDiff, merge_inventories};
+use metaroute_merge::{InventoryDiff, ItemDiff, MergeVersions, merge_inventories};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
 use proptest::{array::uniform, collection::vec, option, prelude::*};
 
@@ -12,7 +12,7 @@ fn create_network(links: &str) -> Network {
 
 fn merge_links(links: [&str; 3]) -> Result<String, String> {
     let [base, local, deployed] = links.map(create_network);
-    let merge = merge_inventories(&base, &local, &deployed);
+    let merge = merge_inventories(MergeVersions { base: &base, local: &local, deployed: &deployed });
     merge
         .conflicts
         .first()
@@ -52,9 +52,10 @@ fn a_diff_counts_rows_and_a_reversal_names_them() {
     let diff = InventoryDiff::compute(&old, &new);
     assert_eq!(diff.to_string(), "links: 1 added, 1 removed, 1 changed");
     assert_eq!(diff.links.samples, ["changed b c: delay \"1\" to \"4\"", "added a c", "removed a b"]);
-    let earlier = Comparison::from_inventories(&old, &new).to_change_set();
-    let expected = ["removes links.csv: b c cost=1 delay=4", "restores links.csv: b c cost=7 delay=1"];
-    assert_eq!(Comparison::from_inventories(&new, &later).take_reversals(&earlier, true), expected);
+    let [earlier, later] =
+        [(&old, &new), (&new, &later)].map(|(old, new)| ItemDiff::from_inventories(old, new).to_change_set());
+    // Only the delay of `b c` is undone.
+    assert_eq!([(&earlier.added & &later.removed).len(), (&earlier.removed & &later.added).len()], [1, 1]);
 }
 
 #[test]
@@ -70,15 +71,19 @@ fn demands_merge_as_a_whole_file() {
     };
     let (base, edited_link) = (create_network(1, Some(1)), create_network(2, Some(1)));
     for (mbps, expected) in [(Some(2), "demands: 1 changed"), (None, "demands: 1 removed")] {
-        let merge = merge_inventories(&base, &edited_link, &create_network(1, mbps));
+        let merge =
+            merge_inventories(MergeVersions { base: &base, local: &edited_link, deployed: &create_network(1, mbps) });
         assert!(merge.conflicts.is_empty());
         assert_eq!(InventoryDiff::compute(&edited_link, &merge.result.network.unwrap()).to_string(), expected);
-        let conflicts = merge_inventories(&base, &create_network(1, Some(3)), &create_network(1, mbps)).conflicts;
+        let conflicts = merge_inventories(MergeVersions {
+            base: &base,
+            local: &create_network(1, Some(3)),
+            deployed: &create_network(1, mbps),
+        })
+        .conflicts;
         assert_eq!(conflicts[0].file, "demands.csv");
-        let earlier = Comparison::from_inventories(&base, &create_network(1, mbps)).to_change_set();
-        let reversals =
-            Comparison::from_inventories(&create_network(1, mbps), &edited_link).take_reversals(&earlier, true);
-        assert_eq!(reversals.last().unwrap(), "restores demands.csv: a matrix of 1 demands");
+        let undo = ItemDiff::from_inventories(&create_network(1, mbps), &edited_link);
+        assert_eq!(undo.lines.last().unwrap().to_string(), "demands.csv: a matrix of 1 demands");
     }
 }
 
@@ -88,7 +93,7 @@ fn edits_of_two_cells_that_set_one_direction_conflict() {
         let links = format!("router,neighbor,delay,reverse_delay\na,b,{cells}");
         Network::from_csv("name\na\nb", &links, "prefix,router").unwrap()
     });
-    let conflicts = merge_inventories(&base, &local, &deployed).conflicts;
+    let conflicts = merge_inventories(MergeVersions { base: &base, local: &local, deployed: &deployed }).conflicts;
     assert_eq!(conflicts[0].to_string(), "  yours:  links.csv: b a delay=2\n  theirs: links.csv: b a delay=5");
 }
 
@@ -138,7 +143,7 @@ proptest! {
             cells
         });
         let merge =
-            merge_inventories(&build_network(&base, false), &build_network(&local, true), &build_network(&deployed, false));
+            merge_inventories(MergeVersions { base: &build_network(&base, false), local: &build_network(&local, true), deployed: &build_network(&deployed, false) });
         if !merge.conflicts.is_empty() {
             prop_assert!((0..ROWS.len()).any(|row| local[row] != base[row] && deployed[row] != base[row]));
             return Ok(());

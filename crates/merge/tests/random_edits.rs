@@ -1,7 +1,7 @@
 //! Merges of random edits, compared with a model that knows which rule each edit was made to.
 
 use itertools::Itertools;
-use metaroute_merge::merge_sources;
+use metaroute_merge::{MergeVersions, merge_sources};
 use metaroute_policy::syntax::{TokenKind, list_tokens, parse_module, parse_prefix_file};
 use metaroute_policy::{DataFile, Sources};
 use proptest::prelude::*;
@@ -115,7 +115,7 @@ fn check_merge(rule_count: u32, edits: &[Vec<Edit>; 2], style: usize, separator:
     let base = (100..100 + rule_count).map(create_rule).collect_vec();
     let versions = [base.clone(), apply_edits(base.clone(), &edits[0], 200), apply_edits(base, &edits[1], 300)];
     let [base, local, deployed] = versions.each_ref().map(|rules| render_rules(rules, STYLES[style], separator));
-    let merge = merge_sources(&base, &local, &deployed);
+    let merge = merge_sources(MergeVersions { base: &base, local: &local, deployed: &deployed });
     if !merge.conflicts.is_empty() {
         return Ok(false);
     }
@@ -182,7 +182,7 @@ proptest! {
             let records = set.iter().map(|number| record.replace('@', &number.to_string())).join(separator);
             Sources::new("a.mr", [("a.mr".into(), String::new()), (name.into(), template.replace('@', &records))].into())
         });
-        let merge = merge_sources(&base, &local, &deployed);
+        let merge = merge_sources(MergeVersions { base: &base, local: &local, deployed: &deployed });
         // The lines of a prefix file have positions, so both sides can replace one differently.
         let numbers = (1..9).map(|number| sets.each_ref().map(|set| set.contains(&number))).collect_vec();
         let has_replacements = numbers.split(|versions| *versions == [true; 3]).any(|run| {
@@ -218,7 +218,7 @@ proptest! {
             tokens.splice(start..start + removed_count, [&inserted, " "]);
             Sources::from_text("a.mr", tokens.concat())
         });
-        let merge = merge_sources(&Sources::from_text("a.mr", text), &local, &deployed);
+        let merge = merge_sources(MergeVersions { base: &Sources::from_text("a.mr", text), local: &local, deployed: &deployed });
         let is_combined = merge.conflicts.is_empty() && ![local, deployed].contains(&merge.result);
         prop_assert!(!is_combined || parse_module(&merge.result.files["a.mr"]).is_some());
     }

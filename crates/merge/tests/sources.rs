@@ -1,12 +1,15 @@
-//! Merges of policies: examples of each rule.
+//! Merges of the texts of policies: examples of each rule.
 
 use itertools::Itertools;
-use metaroute_merge::{Comparison, SourceDiff, merge_sources};
+use metaroute_merge::{ItemDiff, MergeVersions, SourceDiff, merge_sources};
 use metaroute_policy::Sources;
 
 fn merge_texts(texts: [&str; 3]) -> Result<String, String> {
     let [base, local, deployed] = texts.map(|text| Sources::from_text("a.mr", text));
-    let (merge, swapped) = (merge_sources(&base, &local, &deployed), merge_sources(&base, &deployed, &local));
+    let (merge, swapped) = (
+        merge_sources(MergeVersions { base: &base, local: &local, deployed: &deployed }),
+        merge_sources(MergeVersions { base: &base, local: &deployed, deployed: &local }),
+    );
     assert_eq!(merge.conflicts.is_empty(), swapped.conflicts.is_empty(), "{texts:?}");
     if merge.conflicts.is_empty() {
         Ok(merge.result.files["a.mr"].to_string())
@@ -36,6 +39,7 @@ fn edits_whose_order_is_irrelevant_merge() {
         ("let l = [@]", ["::/1, ::/2, ::/3", "::/1, ::/3", "::/1, ::/2"], "::/1"),
         ("let l = [\n@]", [" ::/1 # a\n", " ::/1, # a\n ::/2\n", " ::/1, # a\n ::/3\n"], " ::/1, # a\n ::/2,\n ::/3\n"),
         ("let c = router.name in [\"a\"@]", ["", ", \"b\"", ", \"c\""], ", \"b\", \"c\""),
+        ("let drained = [1@]", ["", ", 2", ", 3"], ", 2, 3"),
         ("let t = tags(d, rank = cost { @_: 1 })", ["", "\"a\": 2, ", "\"b\": 3, "], "\"a\": 2, \"b\": 3, "),
         ("let c =\n@  false", ["", "  (a) or # a\n", "  b or\n"], "  (a) or # a\n  b or\n"),
         ("let c = a@", ["", "\n  or b", "\n  or c"], "\n  or b or c"),
@@ -80,42 +84,18 @@ fn contradictory_edits_and_ordered_insertions_conflict() {
             "policy p = filter(h) { deny n.a == @] }",
             ["1 and prefix in [::/1", "2 and prefix in [::/1", "1 and prefix in [::/1, ::/2"],
         ),
-        ("let c = n.a in [1@]", ["] and prefix in [::/1", ", 2] and prefix in [::/1", "] and prefix in [::/1, ::/2"]),
-        ("let a =\n@keep", ["# c\n", "# c\nif c then add 1 else\n", "if d then add 2 else\n# c\n"]),
-        (
-            "let a = @ keep",
-            ["if b then 1 else", "if c then 2 else if b then 1 else", "if b then 1 else if c then 3 else"],
-        ),
-        ("let a = @", ["if b then 1 else 2", "z let z = if b then 1 else 2", "if b then 1 else if c then 3 else 2"]),
         ("let c = @", ["a or b", "g and (a or b)", "a or b or c"]),
-        ("let a = [::/1@]", [", 9::/16] let b = [", "] let b = [9::/16", "] let b = ["]),
         ("policy p = filter(h) { @ }", ["deny a deny b deny a", "deny a deny b", "deny b deny a"]),
         ("let a = 1 @", ["", "let b = 2", "let b = 3"]),
         ("let a = 1 @", ["", "let b = (", "let c = 3"]),
         ("policy p = lex(a@)", ["", ", b", ", c"]),
         ("let a = do { keep@ }", ["", ", insert 1", ", remove 1"]),
-        ("let a = set [1@]", ["", ", 2", ", 3"]),
         ("let l = [@]", ["1.0.0.0/8", "1.0.0.0/9", "1.0.0.0/10"]),
-        ("policy p = filter(h) { deny x @}", ["deny y > 1 ", "", "deny y > 2 "]),
         (
             "policy p = filter(h) { deny n == @ }",
             ["\"a\" and prefix in [::/1]", "\"b\" and prefix in [::/1]", "\"a\" and prefix in [::/1, ::/2]"],
         ),
         ("let a = do { @ }", ["a, b, c", "b, c, a", "b, c"]),
-        // One side rewrites the rule that the other removes.
-        ("policy p = filter(h) { @", ["deny n.a == peer }", "}", "deny x } let x = n.a == peer"]),
-        // One side's branch takes the routes of the other's.
-        (
-            "let a = if n.a in [1@] then 4 else 5",
-            ["] then 3 else if n.a in [2", ", 9] then 3 else if n.a in [2", "] then 3 else if n.a in [2, 9"],
-        ),
-        (
-            "let a = @ keep",
-            ["if b then 1 else", "if c then 2 else if b then 1 else", "if b then 1 else if d then 3 else"],
-        ),
-        ("let a = @ keep", ["if b then 1 else", "if c then 2 else if b then 1 else", "if b then 3 else"]),
-        // One side calls a definition whose parameters the other reorders.
-        ("let f(@\n", ["a, b) = a", "b, a) = a", "a, b) = a\nlet c = F(1, 2)"]),
     ] {
         assert!(merge_template(template, parts).is_err(), "{parts:?}");
     }
@@ -157,58 +137,32 @@ fn two_edits_of_one_record_conflict() {
         let [base, local, deployed] = ["24", "32", "48"].map(|length| {
             Sources::new("a.mr", [("a.mr".into(), String::new()), (name.into(), template.replace('@', length))].into())
         });
-        assert_eq!(merge_sources(&base, &local, &deployed).conflicts[0].file, name);
+        assert_eq!(
+            merge_sources(MergeVersions { base: &base, local: &local, deployed: &deployed }).conflicts[0].file,
+            name
+        );
     }
 }
 
 #[test]
-fn branches_merge_only_if_their_conditions_exclude_each_other_or_their_actions_are_equal() {
-    let template = "let x = \"a\"\nlet ten = [10.0.0.0/8]\nlet f(p) = p\nlet is_a = r.n == x\nlet a = @keep";
-    for (left, right, is_exclusive) in [
-        ("r.n == \"a\" and n.n == \"b\"", "r.n == \"a\" and n.n == \"c\"", true),
-        ("r.n == \"a\"", "n.n == \"b\"", false),
-        ("r.n == \"a\" or l.d > 1", "r.n == \"b\"", false),
-        ("r.n in [\"a\", \"b\"]", "not (r.n != \"c\" or l.d > 1)", true),
-        ("r.n != \"a\"", "r.n != \"b\"", false),
-        ("l.r == peer", "l.r == PEER", false),
-        ("l.r == peer", "l.r == customer", true),
-        ("r.n == x", "r.n == \"a\"", false),
-        ("r.n == p", "r.n == \"b\"", false),
-        ("r.n == n.n", "r.n == \"b\"", false),
-        ("is_a", "r.n == \"b\"", true),
-        ("l.d == 1_0", "l.d == 10", false),
-        ("l.d < 5", "l.d >= 5", true),
-        ("l.d <= 5", "l.d >= 5", false),
-        ("prefix in ten", "prefix in [11.0.0.0/8, ::/0]", true),
-        ("prefix in ten", "prefix in [9.0.0.0/8, 10.1.0.0/16]", false),
-        ("prefix in ten", "not prefix in [11.0.0.0/8]", false),
-    ] {
-        let merge_with = |action| {
-            merge_template(
-                template,
-                ["", &format!("if {left} then add 1 else "), &format!("if {right} then {action} else ")],
-            )
-        };
-        assert_eq!(merge_with("add 2").is_ok(), is_exclusive, "{left} and {right}");
-        assert_eq!(merge_with("add  1").unwrap().matches("if ").count(), 2);
-    }
-}
-
-#[test]
-fn a_reversal_is_attributed_by_line_prefix_and_order() {
-    let find_reversals = |texts: [&str; 3]| {
-        let [first, second, third] = texts.map(|text| Sources::from_text("a.mr", text));
-        Comparison::from_sources(&second, &third)
-            .take_reversals(&Comparison::from_sources(&first, &second).to_change_set(), true)
+fn the_items_of_a_change_are_lines_and_entries() {
+    let count_items = |texts: [&str; 2]| {
+        let [old, new] = texts.map(|text| Sources::from_text("a.mr", text));
+        let changes = ItemDiff::from_sources(&old, &new).to_change_set();
+        [changes.removed.len(), changes.added.len()]
     };
-    assert_eq!(find_reversals(["a\n", "a\nb\n", "a\nc\n"]), ["removes a.mr:2: b"]);
-    assert_eq!(find_reversals(["a\nb\n", "a\n", "c\na\nb\n"]), ["restores a.mr:3: b"]);
-    assert_eq!(find_reversals(["l [::/1]", "l [::/1, ::/2]", "l [::/1, ::/3]"]), ["removes a.mr:1: l [::/1, ::/2]"]);
-    assert_eq!(find_reversals(["l [::/1]", "l [::/1, ::/2]", "l [::/1, ::/2, ::/3]"]), [""; 0]);
-    assert_eq!(find_reversals(["a\nb\n", "b\na\n", "a\nb\nc\n"]).len(), 2);
-    // The same prefix in another list is no substitute.
-    let lists = [["", ""], ["::/9,\n", ""], ["", "::/9,\n"]].map(|[a, b]| format!("let a = [\n{a}]\nlet b = [\n{b}]"));
-    assert_eq!(find_reversals(lists.each_ref().map(String::as_str)), ["removes a.mr:2: ::/9,"]);
+    for (texts, expected) in [
+        (["a\nb\n", "a\nc\n"], [1, 1]),
+        (["deny  a\n", "  deny a\n"], [0, 0]),
+        (["let l = [1, 2]", "let l = [1, 2, 3]"], [0, 1]),
+        (["let l = [\n1, 2\n]", "let l = [\n2, 3,\n4]"], [1, 2]),
+        (["l [1::/16 le 48]", "l [1::/16 le 48, 2::/16 le 48]"], [0, 1]),
+        (["l [1::/16 le 48, 2::/16]", "l [1::/16, 2::/16 le 48]"], [2, 2]),
+        (["if a in [1, 2] then add 1 else", "if a in [1, 2] then add 2 else"], [2, 2]),
+        (["deny a", "deny a # why"], [0, 1]),
+    ] {
+        assert_eq!(count_items(texts), expected, "{texts:?}");
+    }
 }
 
 #[test]
@@ -237,10 +191,13 @@ fn hunk_headers_number_the_lines_of_their_hunks() {
 fn a_file_with_too_many_lines_is_neither_split_nor_trusted() {
     let [base, local, deployed] =
         ["", &"\n".repeat(3_000_000), "let a = 1\n"].map(|text| Sources::from_text("a.mr", text));
-    assert!(merge_sources(&base, &local, &deployed).conflicts[0].to_string().contains("too large to merge"));
+    assert!(
+        merge_sources(MergeVersions { base: &base, local: &local, deployed: &deployed }).conflicts[0]
+            .to_string()
+            .contains("too large to merge")
+    );
     assert!(SourceDiff::compute(&base, &local).is_truncated);
-    let earlier = Comparison::from_sources(&base, &deployed).to_change_set();
-    assert_eq!(Comparison::from_sources(&deployed, &local).take_reversals(&earlier, true).len(), 1);
+    assert!(ItemDiff::from_sources(&base, &local).is_truncated());
 }
 
 #[test]
@@ -253,7 +210,7 @@ fn as_set_files_merge_as_sets() {
         let [base, local, deployed] = texts.map(|text| {
             Sources::new("a.mr", [("a.mr".to_owned(), root.clone()), (name.to_owned(), text.to_owned())].into())
         });
-        let merge = merge_sources(&base, &local, &deployed);
+        let merge = merge_sources(MergeVersions { base: &base, local: &local, deployed: &deployed });
         assert_eq!((merge.result.files[name].to_string().as_str(), merge.conflicts.len()), (expected, 0));
     }
 }

@@ -71,6 +71,11 @@ pub fn compile(sources: &Sources) -> Result<Policy, Diagnostics> {
     compile_sources(sources, false)
 }
 
+/// As [`compile`], for sources that are needed once. It evicts no other version from [`crate::memo`].
+pub fn compile_uncached(sources: &Sources) -> Result<Policy, Diagnostics> {
+    extract_policy(&check_sources(sources, false), sources, false)
+}
+
 /// An [`Analysis`] without references, and whose policy lacks its sources.
 pub(crate) struct Compilation {
     pub analysis: Analysis,
@@ -91,6 +96,10 @@ fn compile_sources(sources: &Sources, is_submission: bool) -> Result<Policy, Dia
         count_compilation(compilation.byte_count);
         compilation
     });
+    extract_policy(&compilation, sources, is_submission)
+}
+
+fn extract_policy(compilation: &Compilation, sources: &Sources, is_submission: bool) -> Result<Policy, Diagnostics> {
     let Analysis { policy, errors, submission_errors, .. } = &compilation.analysis;
     let mut items: Vec<_> = errors.iter().chain(submission_errors.iter().filter(|_| is_submission)).cloned().collect();
     match policy {

@@ -350,7 +350,7 @@ impl Operation {
     }
 
     /// Calls `visit` with each operand, and with whether it is a count instead of a value of the component.
-    pub(crate) fn for_each_operand(&mut self, mut visit: impl FnMut(&mut Operand, bool)) {
+    pub fn for_each_operand(&mut self, mut visit: impl FnMut(&mut Operand, bool)) {
         use Operation::*;
         match self {
             Set(operand)

@@ -163,10 +163,9 @@ pub(super) async fn stream_diff(
 pub(super) async fn pull_version(
     plane: Plane,
     budgets: Budgets,
-    caller: Extension<Caller>,
     Input(request): Input<PullRequest>,
 ) -> ApiResult<Response> {
-    budgets.send_versions(plane.pull_version(caller.0, request)).await
+    budgets.send_versions(plane.pull_version(request)).await
 }
 
 /// Committed versions, newest first

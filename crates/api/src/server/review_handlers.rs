@@ -2,10 +2,10 @@
 
 use super::body::{Input, QueryInput};
 use super::control_handlers::{Budgets, Plane};
-use crate::{ApiError, ApiResult, History, HistoryQuery, Refusal, run_computation};
+use crate::{ApiError, ApiResult, History, HistoryQuery, PullRequest, Refusal, run_computation};
 use axum::{Json, response::Response};
-use metaroute_merge::{SourceDiff, find_invalid_file, merge_policies};
-use metaroute_policy::Sources;
+use metaroute_merge::{CheckError, MergeVersions, SourceDiff, check_merge, find_invalid_file, merge_policies};
+use metaroute_policy::{Sources, compile};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -32,9 +32,9 @@ pub(super) struct MergeRequest {
 pub(super) struct MergeReport {
     /// At each conflict it has the text of the request.
     policy: Sources,
-    /// At each conflict it has the text of `target_version`. Null if there is no conflict.
+    /// At each conflict it has the text of `target_version`. Null if the texts have no conflict.
     their_policy: Option<Sources>,
-    /// Both sides of each of the first 10 conflicts.
+    /// Both sides of each of the first 10 conflicts. If `their_policy` is null, the texts merge but their effects conflict.
     conflicts: Vec<String>,
 }
 
@@ -85,16 +85,27 @@ pub(super) async fn merge_edit(
 }
 
 async fn compute_merge(plane: Plane, request: MergeRequest) -> ApiResult<MergeReport> {
+    let target_request = PullRequest { version: Some(request.target_version), ..PullRequest::default() };
     let (base, target) =
-        tokio::try_join!(read_sources(&plane, request.base_version), read_sources(&plane, request.target_version))?;
+        tokio::try_join!(read_sources(&plane, request.base_version), plane.pull_version(target_request))?;
     run_computation(move || {
         let local = request.policy.normalize_files();
-        let merge = merge_policies(&base, &local, &target);
+        let versions = MergeVersions { base: &base, local: &local, deployed: &target.policy };
+        let merge = merge_policies(versions);
         if let Some(file) = find_invalid_file(&local, &merge.conflicts) {
             return Err(ApiError::bad_input(format!("{file} has a syntax error: fix it, then merge again")));
         }
-        let their_policy = (!merge.conflicts.is_empty()).then(|| merge_policies(&base, &target, &local).result);
-        let conflicts = merge.conflicts.iter().map(ToString::to_string).collect();
+        let mut conflicts = Vec::from_iter(merge.conflicts.iter().map(ToString::to_string));
+        // A draft that does not compile cannot be checked.
+        if conflicts.is_empty()
+            && let Ok(merged) = compile(&merge.result)
+        {
+            let network = target.network.as_ref().and_then(|files| files.parse().ok());
+            if let Err(CheckError::Conflict(conflict)) = check_merge(versions, &merged, network.as_ref()) {
+                conflicts.push(conflict.to_string());
+            }
+        }
+        let their_policy = (!merge.conflicts.is_empty()).then(|| merge_policies(versions.swap_sides()).result);
         Ok(MergeReport { policy: merge.result, their_policy, conflicts })
     })
     .await

@@ -259,7 +259,7 @@ impl ControlPlane for MockController {
         refuse_operation()
     }
 
-    async fn pull_version(&self, _: Caller, _: PullRequest) -> ApiResult<VersionFiles> {
+    async fn pull_version(&self, _: PullRequest) -> ApiResult<VersionFiles> {
         refuse_operation()
     }
 

@@ -76,7 +76,16 @@ async function mergeDraft() {
     focusEditor();
   };
   const { policy, their_policy } = merge;
-  if (!their_policy) return acceptMerge(policy);
+  if (!merge.conflicts.length) return acceptMerge(policy);
+  if (!their_policy)
+    return void setContent(
+      conflictOutput,
+      createElement("pre.notice.bad", "The texts merge, but their effects conflict:\n\n", merge.conflicts.join("\n\n")),
+      createElement(
+        "div.row",
+        createButton("Keep both edits, and correct the result", () => acceptMerge(policy)),
+      ),
+    );
   setContent(
     conflictOutput,
     createElement("pre.notice.bad", "These edits conflict (at most 10 are listed):\n\n", merge.conflicts.join("\n\n")),

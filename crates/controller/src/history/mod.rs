@@ -5,11 +5,12 @@ mod content;
 mod records;
 
 pub use change_index::ChangeIndex;
+pub(crate) use change_index::LastChanges;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, Bytes, SharedValue, VersionRecord};
 pub use records::StoredVersion;
 pub(crate) use records::VersionIdentity;
-pub(crate) use records::{EditRecord, PartEdit, format_edit_key, format_inventory_key};
+pub(crate) use records::{EditRecord, PartEdit, PartKind, VersionSummary, format_edit_key, format_inventory_key};
 use serde::de::DeserializeOwned;
 
 use crate::leader::Environment;
@@ -34,6 +35,11 @@ impl HistoryReader<'_> {
     pub(crate) fn read_version(&self, version: u64) -> ApiResult<StoredVersion> {
         let record = self.read_json(&format_version_key(version))?;
         record.ok_or_else(|| ApiError::bad_input(format!("version {version} is not in the history")))
+    }
+
+    /// Database formats 1 and 2 have no such record.
+    pub(crate) fn read_edit(&self, version: u64) -> ApiResult<Option<EditRecord>> {
+        self.read_json(&format_edit_key(version))
     }
 
     /// Returns the `Sources` of a version.

@@ -1,5 +1,7 @@
 //! What the archive holds about each version. Every record is JSON.
 
+use std::fmt;
+
 use metaroute_merge::ChangeSet;
 use metaroute_policy::Sources;
 use metaroute_protocol::{BlobId, Timestamp, Verdict};
@@ -39,10 +41,39 @@ pub(crate) struct VersionIdentity {
 }
 
 impl StoredVersion {
-    /// Such as `version 2 by ada ("Drain ams-1")`.
-    pub(crate) fn describe_version(&self) -> String {
-        let subject = self.message.lines().next().map(|subject| format!(" (\"{subject}\")")).unwrap_or_default();
-        format!("version {} by {}{subject}", self.version, self.author)
+    pub(crate) fn to_summary(&self) -> VersionSummary {
+        let subject = self.message.lines().next().map(str::to_owned);
+        VersionSummary { version: self.version, author: self.author.clone(), subject }
+    }
+}
+
+/// How a message names a version.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct VersionSummary {
+    pub(crate) version: u64,
+    pub(crate) author: String,
+    /// The first line of its message.
+    subject: Option<String>,
+}
+
+/// Such as `version 2 by ada ("Drain ams-1")`.
+impl fmt::Display for VersionSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "version {} by {}", self.version, self.author)?;
+        self.subject.as_ref().map_or(Ok(()), |subject| write!(formatter, " (\"{subject}\")"))
+    }
+}
+
+/// The two parts of a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum PartKind {
+    Policy,
+    Inventory,
+}
+
+impl fmt::Display for PartKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if *self == Self::Policy { "policy" } else { "inventory" })
     }
 }
 
@@ -60,19 +91,20 @@ pub(crate) struct EditRecord {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct PartEdit {
-    /// The ID of the checkout, or an empty one if the request had only a `submission_id`, and the submitted content.
+    /// For a rollout from a pulled directory: the ID of the directory in releases up to 0.6.0, and the submitted content.
     pub(crate) checkout: Option<(String, BlobId)>,
-    pub(crate) pull_id: Option<String>,
     /// Releases up to 0.5.0 sent none.
     pub(crate) submission_id: Option<String>,
-    /// Whether the request with `submission_id` had a `base_version`.
-    pub(crate) has_base_version: bool,
-    /// The earlier submissions of the checkout whose outcome was not known. They must not commit after this one.
+    /// The earlier submissions of the directory whose outcome was not known. They must not commit after this one.
     pub(crate) superseded_ids: Vec<String>,
-    /// The difference from the previous version.
-    pub(crate) changes: ChangeSet,
-    /// The part of `changes` that the merge created, in lines that another version had also edited.
-    pub(crate) merged_changes: ChangeSet,
-    /// Whether `changes` moves an element to another file. Releases up to 0.5.0 did not store that.
-    pub(crate) has_moves: Option<bool>,
+    /// The difference from the previous version. Releases up to 0.6.0 stored none.
+    pub(crate) items: Option<ChangeSet>,
+}
+
+impl PartEdit {
+    /// Returns the ID under which a pulled directory lists this rollout, and the submitted content.
+    pub(crate) fn get_submission(&self) -> Option<(&str, BlobId)> {
+        let (directory_id, content) = self.checkout.as_ref()?;
+        Some((self.submission_id.as_ref().unwrap_or(directory_id), *content))
+    }
 }

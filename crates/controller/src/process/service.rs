@@ -220,10 +220,10 @@ impl ControlPlane for Service {
         self.0.clone().stream_diff(caller, request).await
     }
 
-    async fn pull_version(&self, caller: Caller, request: PullRequest) -> ApiResult<VersionFiles> {
+    async fn pull_version(&self, request: PullRequest) -> ApiResult<VersionFiles> {
         self.0.consensus.confirm_leadership().await?;
         let controller = self.0.clone();
-        run_computation(move || controller.read_version_files(&caller.name, &request)).await
+        run_computation(move || controller.read_version_files(&request)).await
     }
 
     async fn get_history(&self, query: HistoryQuery) -> ApiResult<History> {

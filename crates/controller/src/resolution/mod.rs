@@ -1,29 +1,31 @@
 //! Turns a submitted edit into the policy and inventory that the gate judges against the newest version.
 
-mod checkout;
+mod base;
+mod blame;
 mod content;
 mod part;
 mod proof;
 mod rebase;
-mod reversals;
+mod refusal;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
-pub(crate) use checkout::{CheckoutBases, is_personal_token};
+pub(crate) use base::{ResolvedBase, find_pending_request};
 pub(crate) use content::Content;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::{InventoryDiff, rename_root};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
-use metaroute_protocol::{Base, Blob, Verdict};
+use metaroute_protocol::{Base, Blob, Right, Verdict};
 pub(crate) use part::Part;
+use proof::UncheckedMerge;
 pub(crate) use proof::{MergedEdit, Resolution};
-use rebase::{Rebased, describe_unexpected_base};
-use reversals::Reversal;
+use rebase::Rebased;
+pub(crate) use refusal::Refusal;
 
-use crate::history::{EditRecord, HistoryReader};
+use crate::history::{EditRecord, HistoryReader, PartKind};
 
 /// A change as it was submitted. Without a policy or an inventory, the newest is kept.
 #[derive(Clone, Debug, Default)]
@@ -59,48 +61,62 @@ impl Edit {
             None => read_part(history, (newest > 0).then_some(newest))?,
         };
         let old_inventory = history.read_inventory(newest)?.map(Content::from);
-        let mut policy =
-            self.rebase_part::<Sources>(history, newest, submitted_policy.as_ref(), old_policy.as_ref())?;
-        let mut inventory =
-            self.rebase_part::<Network>(history, newest, submitted_inventory.as_ref(), old_inventory.as_ref())?;
-        if let (None, Some(deployed)) = (&submitted_inventory, &old_inventory) {
-            inventory.refusal = self.check_omitted_inventory(history, newest, deployed)?;
-        }
-        if policy.refusal.is_none() && inventory.refusal.is_none() {
-            let reason = self.check_unedited_parts(history, newest, &policy, &inventory, old_inventory.as_ref())?;
-            let field = if self.is_dry_run { &mut policy.warning } else { &mut policy.refusal };
-            *field = reason.or(field.take());
-        }
-        // A client sends a pulled inventory with its policy whenever the files may have changed.
-        if self.policy.is_some()
-            && self.base.network_checkout.is_some()
-            && newest > 0
-            && !inventory.is_edited
-            && inventory.refusal.is_none()
-        {
-            inventory = Rebased { edit: inventory.edit, ..Rebased::default() };
-        }
-        let merge_base_version = policy.merge_base_version.or(inventory.merge_base_version);
+        let mut policy = match submitted_policy.as_ref().zip(old_policy.as_ref()) {
+            Some((submitted, deployed)) => {
+                self.rebase_part(history, newest, self.find_base(history, newest)?, submitted, deployed)?
+            }
+            None => Rebased::new(submitted_policy.clone()),
+        };
+        let mut inventory = match &old_inventory {
+            Some(deployed) => self.rebase_inventory(history, newest, submitted_inventory.as_ref(), deployed)?,
+            None => Rebased::new(submitted_inventory),
+        };
+        self.record_submission(self.policy.as_ref(), &mut policy.edit);
+        self.record_submission(self.inventory.as_ref(), &mut inventory.edit);
+
         let old_sources = old_policy.as_ref().map(Content::load_value).transpose()?.cloned().unwrap_or_default();
-        let merged_policy = policy.content.or(old_policy).ok_or_else(|| ApiError::internal("no policy"))?;
+        let merged_policy = policy.content.take().or(old_policy).ok_or_else(|| ApiError::internal("no policy"))?;
         let merged_policy = self.restore_root_name(&old_sources, &merged_policy)?.unwrap_or(merged_policy);
         let is_renamed = match &self.policy {
             Some(submitted) => submitted.load_value()?.root != merged_policy.load_value()?.root,
             None => false,
         };
-        if self.policy.is_some() && policy.refusal.is_none() {
-            policy.refusal = describe_unused_edit(&old_sources, merged_policy.load_value()?);
+        let is_merged = is_renamed
+            || !submitted_policy.as_ref().map_or(Ok(true), |submitted| submitted.is_equal(&merged_policy))?;
+        let result_inventory = inventory.content.clone().or(old_inventory.clone());
+
+        let mut refusals = Vec::from_iter(self.check_superseded::<Sources>(history, newest)?);
+        refusals.extend(self.check_superseded::<Network>(history, newest)?);
+        refusals.extend(policy.refusal.take().into_iter().chain(inventory.refusal.take()));
+        refusals.extend(self.check_unedited_parts(newest, &policy, &inventory));
+        let mut warnings = [std::mem::take(&mut policy.warnings), std::mem::take(&mut inventory.warnings)].concat();
+        if self.policy.is_some() {
+            refusals.extend(check_unused_files(&old_sources, merged_policy.load_value()?));
+            warnings.extend(describe_new_hidden_file(&old_sources, merged_policy.load_value()?));
+        }
+        if let Some(version) = self.rollback_version {
+            if self.requires_exact_rollback {
+                refusals.extend(check_exact_rollback(history, version, is_merged, result_inventory.as_ref())?);
+            }
+            if inventory.content.is_none() {
+                warnings.extend(describe_kept_inventory(history, version, old_inventory.as_ref())?);
+            }
+        }
+        if self.is_dry_run {
+            // These concern only a rollout. A token that cannot deploy reviews files that another one will deploy.
+            let is_review =
+                history.state.tokens.values().any(|token| token.name == self.author && token.right < Right::Deploy);
+            refusals.retain(|refusal| !(is_review && matches!(refusal, Refusal::NoBase { .. })));
+            let deferred =
+                refusals.extract_if(.., |refusal| matches!(refusal, Refusal::NoBase { .. } | Refusal::NoEdit { .. }));
+            warnings.extend(deferred.collect::<Vec<_>>().first().map(Refusal::to_string));
         }
 
         let mut summary = Verdict {
             base_version: newest,
-            merge_base_version,
-            reversals: policy
-                .reversals
-                .iter()
-                .chain(&inventory.reversals)
-                .filter_map(Reversal::format_summary)
-                .collect(),
+            merge_base_version: (policy.get_outdated_version())
+                .or(inventory.get_outdated_version().filter(|_| inventory.content.is_some())),
+            reversals: [policy.reversals, inventory.reversals].concat(),
             inventory_diff: Some(diff_inventories(old_inventory.as_ref(), inventory.content.as_ref())?),
             rollback_version: self.rollback_version,
             request_id: self.request_id.clone(),
@@ -109,26 +125,18 @@ impl Edit {
             time: self.time.clone(),
             ..Verdict::default()
         };
-        summary.report.warnings.extend(policy.warning.into_iter().chain(inventory.warning));
-        if self.policy.is_some() {
-            summary.report.warnings.extend(describe_new_hidden_file(&old_sources, merged_policy.load_value()?));
-        }
-        if let Some(version) = self.rollback_version.filter(|_| inventory.content.is_none()) {
-            summary.report.warnings.extend(describe_kept_inventory(history, version, old_inventory.as_ref())?);
-        }
-        let is_merged =
-            is_renamed || !submitted_policy.map_or(Ok(true), |submitted| submitted.is_equal(&merged_policy))?;
-        let mut refusal = policy.refusal.or(inventory.refusal);
-        if let Some(version) = self.rollback_version.filter(|_| self.requires_exact_rollback && refusal.is_none()) {
-            let result = inventory.content.as_ref().or(old_inventory.as_ref());
-            refusal = describe_inexact_rollback(history, version, is_merged, result)?;
-        }
+        summary.report.warnings = warnings;
         Ok(MergedEdit {
             is_merged,
             policy: merged_policy,
             old_policy: old_sources,
+            unchecked_merge: (policy.outdated_base.zip(submitted_policy)).map(|(base, submitted)| UncheckedMerge {
+                base,
+                submitted,
+                inventory: result_inventory,
+            }),
             inventory: inventory.content.map(|inventory| inventory.load_blob().clone()),
-            refusal,
+            refusal: refusals.into_iter().next(),
             summary,
             record: EditRecord {
                 author: self.author.clone(),
@@ -140,6 +148,29 @@ impl Edit {
         })
     }
 
+    /// As [`Self::rebase_part`]. A pulled inventory that accompanies a policy is no part of the change unless it has an edit.
+    fn rebase_inventory(
+        &self,
+        history: HistoryReader,
+        newest: u64,
+        submitted: Option<&Content<Network>>,
+        deployed: &Content<Network>,
+    ) -> ApiResult<Rebased<Network>> {
+        if let Some(checkout) = self.base.network_checkout.as_ref().filter(|_| self.policy.is_some())
+            && (submitted.is_some() || self.base.base_version.is_none())
+        {
+            let base = ResolvedBase::from_checkout(history, newest, checkout)?;
+            if submitted.map_or(Ok(true), |submitted| submitted.is_equal(&base.content))? {
+                let is_outdated = self.base.base_version.is_none() && !base.content.is_equal(deployed)?;
+                return Ok(Rebased { outdated_base: is_outdated.then_some(base), ..Rebased::new(None) });
+            }
+        }
+        match submitted {
+            Some(submitted) => self.rebase_part(history, newest, self.find_base(history, newest)?, submitted, deployed),
+            None => Ok(Rebased::new(None)),
+        }
+    }
+
     /// Returns `merged` with the name of the root file of `deployed`, if the request keeps that name and has another.
     fn restore_root_name(&self, deployed: &Sources, merged: &Content<Sources>) -> ApiResult<Option<Content<Sources>>> {
         let name = deployed.root.rsplit('/').next().unwrap_or_default();
@@ -149,68 +180,34 @@ impl Edit {
         Ok(rename_root(&merged.load_value()?.normalize_paths(), name).map(|renamed| Arc::new(renamed).into()))
     }
 
-    /// A client omits an inventory that equals its recorded base. Returns the reason for a refusal if it has another
-    /// possible base, because that inventory may then be the reversal of a deployed edit.
-    fn check_omitted_inventory(
-        &self,
-        history: HistoryReader,
-        newest: u64,
-        deployed: &Content<Network>,
-    ) -> ApiResult<Option<String>> {
-        let Some(checkout) = &self.base.network_checkout else { return Ok(None) };
-        let author = self.base.is_network_rewritten.then_some(&*self.author);
-        let bases = CheckoutBases::<Network>::find(history, newest, checkout, author)?;
-        if bases.list_other_bases().next().is_none() {
-            return Ok(None);
-        }
-        bases.describe_ambiguity(history, [&bases.read_base(history)?.1.into(), deployed, deployed])
-    }
-
-    /// Returns the reason for a refusal if a part has no edit and is older than version `newest`, and either the other part
-    /// has no edit or the request must need no merge.
+    /// Refuses an outdated part that has no edit, if the other part has none either or the request forbids a merge.
     fn check_unedited_parts(
         &self,
-        history: HistoryReader,
         newest: u64,
         policy: &Rebased<Sources>,
         inventory: &Rebased<Network>,
-        newest_inventory: Option<&Content<Network>>,
-    ) -> ApiResult<Option<String>> {
-        let is_edited = policy.is_edited || inventory.is_edited;
-        if is_edited && self.expected_version.is_none() {
-            return Ok(None);
+    ) -> Option<Refusal> {
+        let policy_version = policy.get_outdated_version().filter(|_| !policy.is_edited);
+        let inventory_version = inventory.get_outdated_version().filter(|_| !inventory.is_edited);
+        let base_version = policy_version.or(inventory_version)?;
+        if policy.is_edited || inventory.is_edited {
+            let part = if policy_version.is_some() { PartKind::Policy } else { PartKind::Inventory };
+            return self.expected_version.map(|_| Refusal::UnexpectedBase {
+                part,
+                base_version,
+                expected_version: newest,
+            });
         }
-        let policy_version = policy.merge_base_version.filter(|_| !policy.is_edited);
-        let inventory_version = match (&self.base.network_checkout, newest_inventory) {
-            (Some(checkout), Some(deployed)) if inventory.content.is_none() && self.base.base_version.is_none() => {
-                let (version, base) =
-                    CheckoutBases::<Network>::find(history, newest, checkout, None)?.read_base(history)?;
-                (!deployed.is_equal(&base.into())?).then_some(version)
+        Some(match self.rollback_version {
+            Some(target_version) => {
+                Refusal::EmptyRollback { target_version, base_version, newest, has_inventory: self.rollback_inventory }
             }
-            _ => inventory.merge_base_version.filter(|_| !inventory.is_edited),
-        };
-        if is_edited {
-            return Ok((policy_version.map(|version| describe_unexpected_base::<Sources>(version, newest)))
-                .or(inventory_version.map(|version| describe_unexpected_base::<Network>(version, newest))));
-        }
-        let network_flag =
-            if inventory_version.is_some() && self.policy.is_some() { " --network DIR/network" } else { "" };
-        Ok(policy_version.or(inventory_version).map(|version| {
-            if let Some(target) = self.rollback_version {
-                let (parts, advice) = match self.rollback_inventory {
-                    true => ("policy and inventory", ""),
-                    false => ("policy", " To undo a change of the inventory, pass `--inventory`."),
-                };
-                return format!(
-                    "versions {target} and {version} have the same {parts}, so the rollback would keep version {newest} \
-                     as it is.{advice}"
-                );
-            }
-            format!(
-                "the files have no edit since their base, version {version}, so a rollout would keep version {newest} as it is. \
-                 To deploy them in its place, pass `--base-version {newest}{network_flag}`, or use `rollback`."
-            )
-        }))
+            None => Refusal::NoEdit {
+                base_version,
+                newest,
+                needs_network_flag: inventory_version.is_some() && self.policy.is_some(),
+            },
+        })
     }
 }
 
@@ -218,11 +215,11 @@ fn read_part<P: Part>(history: HistoryReader, version: Option<u64>) -> ApiResult
     version.map(|version| Ok(P::require_blob(history, version)?.into())).transpose()
 }
 
-/// Returns the reason to refuse `new` if it changes a file that it does not use.
-fn describe_unused_edit(old: &Sources, new: &Sources) -> Option<String> {
+/// Refuses `new` if it changes a file that it does not use.
+fn check_unused_files(old: &Sources, new: &Sources) -> Option<Refusal> {
     let changed = new.files.iter().filter(|&(name, text)| old.files.get(name).is_some_and(|old_text| old_text != text));
     let name = new.list_unused_files(changed.map(|(name, _)| name.as_str()).collect()).pop_first()?;
-    Some(format!("the policy no longer uses {name}, so the edit of that file would have no effect"))
+    Some(Refusal::UnusedEdit { file: name.to_owned() })
 }
 
 fn diff_inventories(old: Option<&Content<Network>>, new: Option<&Content<Network>>) -> ApiResult<InventoryDiff> {
@@ -235,23 +232,18 @@ fn diff_inventories(old: Option<&Content<Network>>, new: Option<&Content<Network
     })
 }
 
-/// Returns the reason to refuse a rollback whose result differs from `version`, and so may never have been deployed.
+/// Refuses a rollback whose result differs from `version`, and so may never have been deployed.
 /// Demands do not count, because they are measurements.
-fn describe_inexact_rollback(
+fn check_exact_rollback(
     history: HistoryReader,
     version: u64,
     has_other_policy: bool,
     inventory: Option<&Content<Network>>,
-) -> ApiResult<Option<String>> {
+) -> ApiResult<Option<Refusal>> {
     let stored = history.read_inventory(version)?.map(Content::from);
     let diff = InventoryDiff { demands: Default::default(), ..diff_inventories(stored.as_ref(), inventory)? };
-    let part = if has_other_policy { Sources::NAME } else { Network::NAME };
-    Ok((has_other_policy || !diff.is_empty()).then(|| {
-        format!(
-            "`--allow assertion` needs `admin`, because the resulting {part} is not that of version {version}. \
-             `rollback {version} --inventory`, with no `--base-version`, restores that version exactly."
-        )
-    }))
+    let part = if has_other_policy { PartKind::Policy } else { PartKind::Inventory };
+    Ok((has_other_policy || !diff.is_empty()).then_some(Refusal::InexactRollback { part, version }))
 }
 
 /// Returns the warning for a rollback to `version` that keeps the `newest` inventory.

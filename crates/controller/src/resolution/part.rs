@@ -2,17 +2,16 @@
 
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::{
-    ChangeSet, Comparison, ElementFilter, InventoryDiff, Merge, find_common_addition, has_changed_files,
-    merge_inventories, merge_policies,
+    InventoryDiff, ItemDiff, Merge, MergeVersions, has_changed_files, merge_inventories, merge_policies,
 };
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Base, Blob, Checkout, SharedValue};
 
-use crate::history::{EditRecord, HistoryReader, PartEdit, decode_blob};
+use crate::history::{EditRecord, HistoryReader, PartEdit, PartKind};
 
 pub(crate) trait Part: SharedValue {
-    const NAME: &str;
+    const KIND: PartKind;
 
     /// Returns `None` if `version` exists but this part of it was not stored.
     fn read_blob(history: HistoryReader, version: u64) -> ApiResult<Option<Blob>>;
@@ -31,49 +30,22 @@ pub(crate) trait Part: SharedValue {
         false
     }
 
-    fn compare_versions(old: &Self, new: &Self) -> Comparison;
+    fn diff_items(old: &Self, new: &Self) -> ItemDiff;
 
-    fn compare_filtered_versions(old: &Self, new: &Self, filter: ElementFilter) -> Comparison;
-
-    /// See [`Comparison::from_renamed_sources`].
-    fn compare_renamed_versions(_versions: [&Self; 2]) -> Option<Comparison> {
-        None
-    }
-
-    /// Whether the change between `versions` moves an element to another file.
-    fn has_moves(_versions: [&Self; 2]) -> bool {
-        false
-    }
-
-    /// See [`Comparison::list_moved_removals`]. `changes` is the difference between the two `earlier_versions`.
-    fn list_moved_removals(
-        _history: HistoryReader,
-        _contents: [&Self; 2],
-        _changes: &ChangeSet,
-        _earlier_versions: [u64; 2],
-    ) -> ApiResult<Vec<Comparison>> {
-        Ok(Vec::new())
-    }
-
-    /// See [`find_common_addition`]. Two authors often add the same row or set the same cell, so an inventory has none.
-    fn find_common_addition(_bases: &[&Self], _contents: [&Self; 3]) -> Option<String> {
-        None
-    }
-
-    fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>>;
+    fn merge_edits(versions: MergeVersions<&Self>) -> Merge<Result<Self, NetworkError>>;
 
     fn require_blob(history: HistoryReader, version: u64) -> ApiResult<Blob> {
         Self::read_blob(history, version)?.ok_or_else(|| {
             ApiError::bad_input(format!(
                 "the {} of version {version} was not stored: it predates release 0.3.0",
-                Self::NAME
+                Self::KIND
             ))
         })
     }
 }
 
 impl Part for Sources {
-    const NAME: &str = "policy";
+    const KIND: PartKind = PartKind::Policy;
 
     fn read_blob(history: HistoryReader, version: u64) -> ApiResult<Option<Blob>> {
         history.read_policy(&history.read_version(version)?).map(Some)
@@ -99,50 +71,19 @@ impl Part for Sources {
         new.files.len() < old.files.len() && !Self::has_edits(&old.select_used_files(), new)
     }
 
-    fn compare_versions(old: &Self, new: &Self) -> Comparison {
-        Comparison::from_sources(&old.normalize_paths(), &new.normalize_paths())
+    fn diff_items(old: &Self, new: &Self) -> ItemDiff {
+        ItemDiff::from_sources(&old.normalize_paths(), &new.normalize_paths())
     }
 
-    fn compare_filtered_versions(old: &Self, new: &Self, filter: ElementFilter) -> Comparison {
-        Comparison::from_filtered_sources(&old.normalize_paths(), &new.normalize_paths(), filter)
-    }
-
-    fn compare_renamed_versions([old, new]: [&Self; 2]) -> Option<Comparison> {
-        Comparison::from_renamed_sources(&old.normalize_paths(), &new.normalize_paths())
-    }
-
-    fn has_moves([old, new]: [&Self; 2]) -> bool {
-        !Comparison::list_move_origins([&old.normalize_paths(), &new.normalize_paths()]).is_empty()
-    }
-
-    fn list_moved_removals(
-        history: HistoryReader,
-        [old, new]: [&Self; 2],
-        changes: &ChangeSet,
-        earlier_versions: [u64; 2],
-    ) -> ApiResult<Vec<Comparison>> {
-        let [before, after] =
-            earlier_versions.map(|version| decode_blob::<Self>(&Self::require_blob(history, version)?));
-        let (before, after) = (before?, after?);
-        let [old, new, before, after] = [old, new, &before, &after].map(Self::normalize_paths);
-        Ok(Comparison::list_moved_removals([&old, &new], changes, [&before, &after]))
-    }
-
-    fn find_common_addition(bases: &[&Self], contents: [&Self; 3]) -> Option<String> {
-        let bases = Vec::from_iter(bases.iter().map(|base| base.normalize_paths()));
-        let [local, deployed, merged] = contents.map(Self::normalize_paths);
-        find_common_addition(&bases, [&local, &deployed, &merged])
-    }
-
-    fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {
-        let [base, local, deployed] = [base, local, deployed].map(Self::normalize_paths);
-        let Merge { result, conflicts } = merge_policies(&base, &local, &deployed);
+    fn merge_edits(versions: MergeVersions<&Self>) -> Merge<Result<Self, NetworkError>> {
+        let Merge { result, conflicts } =
+            merge_policies(versions.map(Self::normalize_paths).as_ref().map(AsRef::as_ref));
         Merge { result: Ok(result), conflicts }
     }
 }
 
 impl Part for Network {
-    const NAME: &str = "inventory";
+    const KIND: PartKind = PartKind::Inventory;
 
     fn read_blob(history: HistoryReader, version: u64) -> ApiResult<Option<Blob>> {
         history.read_inventory(history.read_version(version)?.version)
@@ -164,16 +105,12 @@ impl Part for Network {
         !InventoryDiff::compute(old, new).is_empty()
     }
 
-    fn compare_versions(old: &Self, new: &Self) -> Comparison {
-        Comparison::from_inventories(old, new)
+    fn diff_items(old: &Self, new: &Self) -> ItemDiff {
+        ItemDiff::from_inventories(old, new)
     }
 
-    fn compare_filtered_versions(old: &Self, new: &Self, filter: ElementFilter) -> Comparison {
-        Comparison::from_filtered_inventories(old, new, filter)
-    }
-
-    fn merge_edits(base: &Self, local: &Self, deployed: &Self) -> Merge<Result<Self, NetworkError>> {
-        let Merge { result, conflicts } = merge_inventories(base, local, deployed);
+    fn merge_edits(versions: MergeVersions<&Self>) -> Merge<Result<Self, NetworkError>> {
+        let Merge { result, conflicts } = merge_inventories(versions);
         Merge { result: result.network, conflicts }
     }
 }

@@ -1,16 +1,19 @@
-//! The second step of a resolution: the proof of the merged policy, and what a commit needs. It can run for several
+//! The second step of a resolution: the proof of the merged policy, the check of its merge, and what a commit needs. It can run for several
 //! queued edits at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use metaroute_api::{ApiResult, ErrorKind, check_edited_policy, describe_incompatibility};
-use metaroute_merge::SourceDiff;
-use metaroute_policy::Sources;
+use metaroute_api::{ApiError, ApiResult, ErrorKind, check_edited_policy, describe_incompatibility};
+use metaroute_merge::{CheckError, MergeVersions, SourceDiff, check_merge};
+use metaroute_network::Network;
+use metaroute_policy::{Policy, Sources};
 use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
 
-use super::{Content, Edit};
-use crate::history::{EditRecord, HistoryReader, format_edit_key, format_inventory_key};
+use super::blame::blame_conflicts;
+use super::refusal::ConflictKind;
+use super::{Content, Edit, Refusal, ResolvedBase};
+use crate::history::{EditRecord, HistoryReader, PartKind, format_edit_key, format_inventory_key};
 use crate::state::encode_json;
 
 /// An edit, applied to its parent but not yet proved.
@@ -23,10 +26,20 @@ pub(crate) struct MergedEdit {
     pub(super) is_merged: bool,
     /// `None` keeps the newest.
     pub(crate) inventory: Option<Blob>,
-    pub(crate) refusal: Option<String>,
+    pub(super) unchecked_merge: Option<UncheckedMerge>,
+    pub(crate) refusal: Option<Refusal>,
     /// The fields that describe the change.
     pub(super) summary: Verdict,
     pub(super) record: EditRecord,
+}
+
+/// What the check of a policy's merge needs, besides the deployed and the merged policy.
+#[derive(Clone, Debug)]
+pub(super) struct UncheckedMerge {
+    pub(super) base: ResolvedBase<Sources>,
+    pub(super) submitted: Content<Sources>,
+    /// The inventory on which the merged policy will run.
+    pub(super) inventory: Option<Content<Network>>,
 }
 
 /// What a rollout needs besides its policy.
@@ -104,35 +117,61 @@ impl MergedEdit {
         Ok(Resolution { source_hash, inventory, verdict, is_bad_input, records, edit })
     }
 
-    /// Proves the merged policy. Only after a failure is the submitted one checked too, since its errors come first.
+    /// Proves the merged policy and checks its merge. After a failure, the errors of the submitted policy come first.
     fn check_result(&self, history: HistoryReader) -> ApiResult<Verdict> {
         let (policy, newest) = (self.policy.load_value()?, self.summary.base_version);
         let check_policy = |policy| check_edited_policy(policy, || Ok(Some(Sources::clone(&self.old_policy))));
-        let check_merged = || check_policy(policy).map(|(_, verdict)| verdict);
-        let merged = match (self.is_merged && self.refusal.is_none()).then(check_merged) {
-            Some(Ok(verdict)) if verdict.state == VerdictState::Passed => return Ok(verdict),
-            merged => merged,
-        };
+        let (mut refusal, mut merged_verdict) = (self.refusal.clone(), None);
+        if refusal.is_none() && (self.is_merged || self.unchecked_merge.is_some()) {
+            match check_policy(policy) {
+                Ok((merged, verdict)) => match self.check_merge(history, &merged)? {
+                    None if verdict.state == VerdictState::Passed => return Ok(verdict),
+                    conflict => (refusal, merged_verdict) = (conflict, Some(verdict)),
+                },
+                Err(error) if error.kind == ErrorKind::BadInput => {
+                    let target = history.read_version(newest)?.to_summary();
+                    refusal = Some(Refusal::InvalidMerge { part: PartKind::Policy, target, errors: error.message });
+                }
+                Err(error) => return Err(error),
+            }
+        }
         let submitted = match (&self.edit.check, &self.edit.policy) {
             (Some(check), _) => check.clone(),
-            (None, Some(submitted)) if self.is_merged => check_policy(submitted.load_value()?)?.1,
-            (None, Some(_)) => check_merged()?,
+            (None, Some(submitted)) => check_policy(submitted.load_value()?)?.1,
             (None, None) => {
                 let stored = history.read_version(self.edit.rollback_version.unwrap_or(newest))?.verdict;
                 Verdict { state: VerdictState::Passed, reason: None, report: Default::default(), ..stored }
             }
         };
-        let reason = match (self.refusal.clone(), merged) {
-            _ if submitted.state != VerdictState::Passed => return Ok(submitted),
-            (None, None) => return Ok(submitted),
-            (Some(reason), _) => reason,
-            (None, Some(Err(error))) if error.kind == ErrorKind::BadInput => format!(
-                "merged into {}, the policy does not compile; `pull` writes the merged files\n{}",
-                history.read_version(newest)?.describe_version(),
-                error.message
-            ),
-            (None, Some(result)) => return result,
+        Ok(match refusal {
+            _ if submitted.state != VerdictState::Passed => submitted,
+            Some(refusal) => Verdict { state: VerdictState::Refused, reason: Some(refusal.to_string()), ..submitted },
+            None => merged_verdict.unwrap_or(submitted),
+        })
+    }
+
+    /// Refuses `merged` unless it behaves as both edits imply.
+    pub(super) fn check_merge(&self, history: HistoryReader, merged: &Policy) -> ApiResult<Option<Refusal>> {
+        let Some(UncheckedMerge { base, submitted, inventory }) = &self.unchecked_merge else { return Ok(None) };
+        let versions = MergeVersions {
+            base: base.content.load_value()?,
+            local: submitted.load_value()?,
+            deployed: &self.old_policy,
         };
-        Ok(Verdict { state: VerdictState::Refused, reason: Some(reason), ..submitted })
+        let network = inventory.as_ref().map(Content::load_value).transpose()?;
+        let (base_version, newest) = (base.version, self.summary.base_version);
+        match check_merge(versions.map(Arc::as_ref), merged, network.map(Arc::as_ref)) {
+            Ok(()) => Ok(None),
+            Err(CheckError::InvalidLocal(errors)) => Err(ApiError::bad_input(errors.to_string())),
+            Err(CheckError::InvalidVersion(errors)) => {
+                Ok(Some(Refusal::InvalidBase { base_version, errors: errors.to_string() }))
+            }
+            Err(CheckError::Conflict(conflict)) => {
+                let line = conflict.deployed.clone();
+                let conflicts =
+                    blame_conflicts::<Sources>(history, newest, vec![(ConflictKind::Semantic(conflict), line)])?;
+                Ok(Some(Refusal::Conflicts { base_version, newest, conflicts }))
+            }
+        }
     }
 }

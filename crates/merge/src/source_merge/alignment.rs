@@ -1,7 +1,7 @@
 //! Which elements of three versions of a list are the same one. Neither position nor similarity decides that for an item.
 
-use super::merger::{BASE, DEPLOYED, LOCAL};
-use super::tree::{Node, TokenRange, Tree};
+use super::tree::{Kind, ListKind, Node, TokenRange, Tree};
+use crate::conflict::{BASE, DEPLOYED, LOCAL};
 use crate::source_diff::diff_sequences;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -134,7 +134,12 @@ fn match_elements(trees: [&Tree; 2], [old, new]: [&[Element]; 2]) -> Vec<Option<
 /// Whether `new` keeps an entry of each list in the key of `old`. Otherwise it is a rule about something else.
 fn has_common_entries(trees: [&Tree; 2], [old, new]: [&Node; 2]) -> bool {
     old.list_key_lists().into_iter().zip(new.list_key_lists()).all(|(old, new)| {
-        let entries = HashSet::from_iter(old.children.iter().map(|entry| trees[0].format_code(&entry.tokens)));
-        entries.is_empty() || new.children.iter().any(|entry| entries.contains(&trees[1].format_code(&entry.tokens)))
+        // A branch is aligned again, within its `if`.
+        let identify_entry = |tree: &Tree, entry: &Node| match old.kind {
+            Kind::List(ListKind::Branches) => tree.format_key(entry),
+            _ => tree.format_code(&entry.tokens),
+        };
+        let entries = HashSet::from_iter(old.children.iter().map(|entry| identify_entry(trees[0], entry)));
+        entries.is_empty() || new.children.iter().any(|entry| entries.contains(&identify_entry(trees[1], entry)))
     })
 }

@@ -12,12 +12,6 @@ impl<'a> Tree<'a> {
         Self::parse_large_nodes(text, is_prefix_file, 0)
     }
 
-    /// Returns a tree of one node, for a text that cannot be parsed.
-    pub(super) fn from_tokens(text: &'a str) -> Self {
-        let tokens = syntax::list_tokens(text).collect_vec();
-        Self { text, root: Node::new(Kind::Expression, 0..tokens.len(), Vec::new()), tokens, min_parent_bytes: 0 }
-    }
-
     pub(super) fn parse_large_nodes(text: &'a str, is_prefix_file: bool, min_parent_bytes: usize) -> Option<Self> {
         let module = match is_prefix_file {
             true => syntax::parse_prefix_file(text).map(|_| None),
@@ -50,7 +44,7 @@ impl<'a> Tree<'a> {
         let (mut items, mut end) = (Vec::new(), self.tokens.len());
         for ([first, last], body) in declarations.sorted_by_key(|(name, _)| name[0].start).rev() {
             let keyword = self.trim_comments(0..self.locate_span(first).start).end - 1;
-            let children = body.into_iter().map(|body| self.build_expression(body, false)).collect();
+            let children = body.into_iter().map(|body| self.build_expression(body)).collect();
             let item = Node::new(Kind::Expression, self.trim_comments(keyword..end), children);
             items.push(Node { key_end: self.locate_span(last).end, ..item });
             end = keyword;
@@ -59,10 +53,9 @@ impl<'a> Tree<'a> {
         Node::new(Kind::List(ListKind::Declarations), 0..self.tokens.len(), items)
     }
 
-    /// `is_set` if the context shows that the order of a list's entries has no meaning.
-    fn build_expression(&self, expression: &Expr, is_set: bool) -> Node {
+    fn build_expression(&self, expression: &Expr) -> Node {
         let tokens = self.locate_span(expression.span);
-        let build = |child: &Expr| self.build_expression(child, false);
+        let build = |child: &Expr| self.build_expression(child);
         let build_bracketed =
             |kind, open: usize, items: Vec<Node>| self.build_entries(kind, open + 1..tokens.end - 1, items);
         let build_items = |items: &[Expr]| items.iter().map(|item| self.build_item(item)).collect_vec();
@@ -72,32 +65,14 @@ impl<'a> Tree<'a> {
         };
         let children = match &expression.kind {
             _ if expression.span.range().len() < self.min_parent_bytes => Vec::new(),
-            ExprKind::Error
-            | ExprKind::Integer(_)
-            | ExprKind::Symbol(_)
-            | ExprKind::Community(_)
-            | ExprKind::Name(_)
-            | ExprKind::Field(_)
-            | ExprKind::Prefixes(_)
-            | ExprKind::PrefixFile(_)
-            | ExprKind::Property(..)
-            | ExprKind::Range(..)
-            | ExprKind::Compare(..)
-            | ExprKind::Has(..) => Vec::new(),
-            ExprKind::Qualified(list, _) | ExprKind::In(_, list) | ExprKind::HasAny(_, list) => {
-                vec![self.build_expression(list, true)]
-            }
+            ExprKind::Qualified(list, _) | ExprKind::In(_, list) | ExprKind::HasAny(_, list) => vec![build(list)],
             ExprKind::Not(operand) | ExprKind::Operation { operand, .. } => vec![build(operand)],
             ExprKind::And(operands) => operands.iter().map(build).collect(),
             ExprKind::List(items) => {
-                let is_prefix_item = |item: &Expr| {
-                    matches!(item.kind, ExprKind::Prefixes(_) | ExprKind::PrefixFile(_) | ExprKind::Qualified(..))
-                };
-                let is_set = is_set || items.is_empty() || items.iter().any(is_prefix_item);
                 // One `Prefixes` spans several entries.
                 let items = items.iter().filter(|item| !matches!(item.kind, ExprKind::Prefixes(_)));
-                let kind = if is_set { ListKind::Set } else { ListKind::Sequence };
-                vec![build_bracketed(kind, tokens.start, items.map(|item| self.build_item(item)).collect())]
+                // Where the list is used as a sequence, the semantic check finds that the order matters.
+                vec![build_bracketed(ListKind::Set, tokens.start, items.map(|item| self.build_item(item)).collect())]
             }
             ExprKind::Set(items) => vec![build_bracketed(ListKind::Set, tokens.start, build_items(items))],
             ExprKind::Do(steps) => {
@@ -110,17 +85,34 @@ impl<'a> Tree<'a> {
                 return Node::new(Kind::Chain, tokens, vec![self.build_branches(branches), build(otherwise)]);
             }
             ExprKind::Call(call) => return self.build_call(call, tokens),
+            _ => self.build_bracketed_lists(tokens.clone()),
         };
         Node::new(Kind::Expression, tokens, children)
     }
 
+    /// Finds the lists in an expression of any other kind. The rest of it is indivisible.
+    fn build_bracketed_lists(&self, tokens: TokenRange) -> Vec<Node> {
+        let (mut lists, mut start) = (Vec::new(), None);
+        for index in tokens {
+            match self.get_token(index) {
+                "[" => start = Some(index + 1),
+                "(" | "{" => start = None,
+                "]" => {
+                    lists.extend(start.take().map(|start| self.build_entries(ListKind::Set, start..index, Vec::new())))
+                }
+                _ => {}
+            }
+        }
+        lists
+    }
+
     fn build_item(&self, expression: &Expr) -> Node {
-        let child = self.build_expression(expression, false);
+        let child = self.build_expression(expression);
         Node::new(Kind::Expression, child.tokens.clone(), vec![child])
     }
 
     fn build_row(&self, key: &Expr, value: &Expr) -> Node {
-        let children = [key, value].map(|child| self.build_expression(child, false));
+        let children = [key, value].map(|child| self.build_expression(child));
         let (tokens, key_end) = (children[0].tokens.start..children[1].tokens.end, children[0].tokens.end);
         Node { kind: Kind::Expression, tokens, key_end, children: children.into() }
     }
@@ -155,7 +147,7 @@ impl<'a> Tree<'a> {
     }
 
     fn build_call(&self, call: &Call, tokens: TokenRange) -> Node {
-        let build = |child: &Expr| self.build_expression(child, false);
+        let build = |child: &Expr| self.build_expression(child);
         let arguments = call.positional.iter().chain(call.named.iter().map(|(_, value)| value));
         let arguments = arguments.sorted_by_key(|argument| argument.span.start).map(build).collect_vec();
         let Some(block) = &call.block else { return Node::new(Kind::Expression, tokens, arguments) };

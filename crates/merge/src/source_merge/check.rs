@@ -3,9 +3,8 @@
 //! The check counts equal items. It uses neither the alignment nor any decision of the merge.
 
 use super::list::find_list_kind;
-use super::merger::{BASE, DEPLOYED, LOCAL, MERGED};
 use super::tree::{Node, Tree, unify_kinds};
-use crate::conflict::merge_value;
+use crate::conflict::{BASE, DEPLOYED, LOCAL, MERGED, merge_value};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use std::array::from_fn;

@@ -233,7 +233,7 @@ fn has_neighbors(tree: &Tree, node: &Node, kind: Kind, offsets: [usize; 2]) -> b
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::merge_sources;
+    use crate::{MergeVersions, merge_sources};
     use metaroute_policy::Sources;
     use proptest::prelude::*;
 
@@ -268,7 +268,7 @@ mod tests {
             prop_assert_eq!(elision.restore_runs(&elision.texts[1]), Some(local.clone()));
 
             let [base, local, deployed] = [base, local, deployed].map(|text| Sources::from_text("large.mr", text.as_str()));
-            let merge = merge_sources(&base, &local, &deployed);
+            let merge = merge_sources(MergeVersions { base, local, deployed }.as_ref());
             if indexes[0] == indexes[1] {
                 prop_assert_eq!(merge.conflicts[0].local.as_ref().unwrap().line, Some(indexes[0] + 1));
             } else {

@@ -1,8 +1,10 @@
 //! Merges three versions of a list: which elements remain, in which order, and with which separators.
 
 use super::alignment::{Alignment, Element};
-use super::merger::{BASE, DEPLOYED, LOCAL, Merger, select_side};
+use super::list_conflicts::find_order_conflicts;
+use super::merger::{Merger, select_side};
 use super::tree::{Kind, ListKind, Node, TokenRange};
+use crate::conflict::{BASE, DEPLOYED, LOCAL};
 use foldhash::HashMap;
 use itertools::Itertools;
 use std::array::from_fn;
@@ -36,7 +38,7 @@ impl Merger<'_> {
         }
         ids.retain(|&id| is_present[id]);
         if kind.is_ordered() {
-            for elements in self.find_order_conflicts(kind, alignment, &ids) {
+            for elements in find_order_conflicts(kind, alignment, &ids) {
                 self.report_conflict(elements.map(|element| Some(&element?.tokens)));
             }
         }

@@ -1,25 +1,17 @@
 //! Merges three trees node by node, and writes the merged text.
 
-use super::exclusion::Definitions;
 use super::tree::{Kind, Node, TokenRange, Tree, unify_kinds};
-use crate::conflict::{MAX_CONFLICT_COUNT, merge_value};
+use crate::conflict::{BASE, DEPLOYED, LOCAL, MAX_CONFLICT_COUNT, merge_value};
 use crate::{Conflict, Excerpt};
 use itertools::Itertools;
 use std::array::from_fn;
 
-/// The indexes of the versions in every array of three.
-pub(super) const BASE: usize = 0;
-pub(super) const LOCAL: usize = 1;
-pub(super) const DEPLOYED: usize = 2;
-/// The index of the result, in an array of four.
-pub(super) const MERGED: usize = 3;
 /// Each side, and the other side.
 pub(super) const SIDE_PAIRS: [(usize, usize); 2] = [(LOCAL, DEPLOYED), (DEPLOYED, LOCAL)];
 
 pub(super) struct Merger<'a> {
     pub(super) file: &'a str,
     pub(super) trees: &'a [Tree<'a>; 3],
-    pub(super) definitions: &'a Definitions<'a>,
     pub(super) output: Output<'a>,
     pub(super) conflicts: Vec<Conflict>,
 }
@@ -91,26 +83,17 @@ impl Merger<'_> {
             indexes.filter(|&index| format_child(left, index) != format_child(right, index)).collect_vec()
         };
         match nodes[BASE].kind {
-            // A side that removes branches and changes the last `else` may have moved the branches there.
-            Kind::Chain => !SIDE_PAIRS.into_iter().any(|(side, other)| {
-                let list_keys = |side: usize| {
-                    nodes[side].children[0].children.iter().map(move |branch| self.trees[side].format_key(branch))
-                };
-                let has_removal = || {
-                    let keys = foldhash::HashSet::from_iter(list_keys(side));
-                    list_keys(BASE).any(|key| !keys.contains(&key))
-                };
-                format_child(side, 1) != format_child(BASE, 1)
-                    && format_child(side, 1) != format_child(other, 1)
-                    && format_child(other, 0) != format_child(BASE, 0)
-                    && has_removal()
-            }),
+            // The semantic check judges edits of two lists in one rule.
             Kind::Expression if nodes[BASE].children.len() > 1 => {
                 let [local, deployed] = [LOCAL, DEPLOYED].map(|side| list_differences(BASE, side));
                 local.is_empty()
                     || deployed.is_empty()
                     || (local.len() == 1 && local == deployed)
                     || list_differences(LOCAL, DEPLOYED).is_empty()
+                    || local
+                        .iter()
+                        .chain(&deployed)
+                        .all(|&index| (0..3).all(|side| format_child(side, index).contains('[')))
             }
             _ => true,
         }

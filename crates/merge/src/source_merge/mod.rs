@@ -6,35 +6,22 @@
 mod alignment;
 mod as_sets;
 mod blocks;
-mod branches;
 mod build;
 mod check;
-mod condition_changes;
-mod detached_edits;
 mod elision;
-mod exclusion;
-mod expansion;
 mod list;
 mod list_conflicts;
-mod literal_roles;
 mod merger;
-mod moved_terms;
-mod policy_conflicts;
-mod policy_index;
 mod records;
-mod reordering;
-mod rule_effects;
-mod shadowing;
 mod tree;
 
-use crate::conflict::{MAX_CONFLICT_COUNT, merge_value};
-use crate::source_diff::{FileVersions, MAX_LINE_COUNT, align_files, count_lines, has_changed_files};
-use crate::{Conflict, Excerpt, Merge};
+use crate::conflict::{BASE, DEPLOYED, LOCAL, MAX_CONFLICT_COUNT, merge_value};
+use crate::source_diff::{FileVersions, MAX_LINE_COUNT, align_files, count_lines};
+use crate::{Conflict, Excerpt, Merge, MergeVersions};
 use check::MergeCheck;
 use elision::Elision;
-use exclusion::Definitions;
 use itertools::Itertools;
-use merger::{BASE, DEPLOYED, LOCAL, Merger, Output};
+use merger::{Merger, Output};
 use metaroute_policy::syntax::{parse_module, parse_prefix_file};
 use metaroute_policy::{DataFile, SourceText, Sources};
 use std::collections::BTreeMap;
@@ -57,10 +44,6 @@ fn classify_file(name: &str) -> FileKind {
     }
 }
 
-pub(crate) fn is_module(name: &str) -> bool {
-    classify_file(name) == FileKind::Module
-}
-
 pub(crate) fn is_export(name: &str) -> bool {
     classify_file(name) == FileKind::Records
 }
@@ -74,32 +57,23 @@ fn parse_versions(kind: FileKind, texts: [&str; 3]) -> Option<[Tree<'_>; 3]> {
     texts.into_iter().map_while(|text| parse_file(kind, text)).collect_array()
 }
 
-struct PolicyMerger<'a> {
-    root: &'a str,
-    definitions: Definitions<'a>,
+/// Applies the local edit to the deployed text. The root file has the name that it has in the local version.
+pub fn merge_sources(versions: MergeVersions<&Sources>) -> Merge<Sources> {
+    merge_with_local_precedence(versions).0
 }
 
-/// Applies the edit from `base` to `local` to `deployed`. The root file has the name that it has in `local`.
-pub fn merge_sources(base: &Sources, local: &Sources, deployed: &Sources) -> Merge<Sources> {
-    merge_with_local_precedence(base, local, deployed).0
-}
-
-/// As [`merge_sources`]. Also returns the conflicts for which the result is not just the local side: it lacks the effect of
-/// the local edit, or every deployed edit of a file.
+/// As [`merge_sources`]. Also returns the conflicts of whole files, for which the result lacks every deployed edit of the file.
 pub fn merge_with_local_precedence(
-    base: &Sources,
-    local: &Sources,
-    deployed: &Sources,
+    MergeVersions { base, local, deployed }: MergeVersions<&Sources>,
 ) -> (Merge<Sources>, Vec<Conflict>) {
-    let merger = PolicyMerger { root: &local.root, definitions: Definitions::new([local, deployed]) };
     let (mut conflicts, mut unresolved) = (Vec::new(), Vec::new());
     let (versions, mut files) = (align_files([base, local, deployed]).collect_vec(), BTreeMap::new());
     for &FileVersions { name, texts } in &versions {
-        let (file, kind) = (name.unwrap_or(&local.root), name.map_or(FileKind::Module, classify_file));
+        let file = name.unwrap_or(&local.root);
         let text = match (merge_value(texts), texts) {
             (Some(None), _) => None,
             (None, [Some(base), Some(local), Some(deployed)]) => {
-                let merge = (merger.merge_file(file, kind, [base, local, deployed]))
+                let merge = merge_file(file, name.unwrap_or_default(), [base, local, deployed])
                     .inspect_err(|conflict| unresolved.push(conflict.clone()))
                     .unwrap_or_else(|conflict| Merge { result: local.clone(), conflicts: vec![conflict] });
                 conflicts.extend(merge.conflicts);
@@ -115,17 +89,8 @@ pub fn merge_with_local_precedence(
         files.extend(text.map(|text| (file.to_owned(), text)));
     }
     let mut result = Sources::from_texts(&local.root, files);
-    if has_changed_files(base, local) && has_changed_files(base, deployed) && has_changed_files(local, deployed) {
+    if result != *local && result != *deployed {
         conflicts.extend(restore_used_files(&mut result, [base, local, deployed], &versions));
-        let policies = [base, local, deployed, &result];
-        let modules = &policy_index::Modules::parse(&policies);
-        let moved_terms = moved_terms::find_moved_terms(policies, modules, &conflicts);
-        for conflicts_by_side in [moved_terms, detached_edits::find_detached_edits(policies, modules)] {
-            unresolved.extend_from_slice(&conflicts_by_side[0]);
-            conflicts.extend(conflicts_by_side.concat());
-        }
-        conflicts.extend(policy_conflicts::find_outdated_calls(&local.root, &versions));
-        conflicts.extend(shadowing::find_shadowed_edits([local, deployed, &result], modules, &merger.definitions));
     }
     conflicts.truncate(MAX_CONFLICT_COUNT);
     unresolved.truncate(MAX_CONFLICT_COUNT);
@@ -133,8 +98,8 @@ pub fn merge_with_local_precedence(
 }
 
 /// As [`merge_sources`], but the root file has the name that it has in `deployed` unless `local` renamed it.
-pub fn merge_policies(base: &Sources, local: &Sources, deployed: &Sources) -> Merge<Sources> {
-    let Merge { mut result, mut conflicts } = merge_sources(base, local, deployed);
+pub fn merge_policies(versions @ MergeVersions { base, local, deployed }: MergeVersions<&Sources>) -> Merge<Sources> {
+    let Merge { mut result, mut conflicts } = merge_sources(versions);
     if local.root == base.root && deployed.root != base.root {
         if let Some(renamed) = rename_root(&result, &deployed.root) {
             result = renamed;
@@ -198,48 +163,42 @@ fn restore_used_files(merged: &mut Sources, policies: [&Sources; 3], versions: &
     removed.into_keys().filter_map(find_conflict).collect()
 }
 
-impl PolicyMerger<'_> {
-    /// Merges a file that both sides changed. The error is a conflict of the whole file.
-    fn merge_file(&self, file: &str, kind: FileKind, texts: [&SourceText; 3]) -> Result<Merge<SourceText>, Conflict> {
-        if kind != FileKind::Module
-            && let Some(text) =
-                as_sets::merge_as_sets(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref))
-        {
-            return Ok(Merge { result: text.into(), conflicts: Vec::new() });
-        }
-        if kind == FileKind::Records {
-            return records::merge_records(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref));
-        }
-        let merge_shortened = |elision: Elision| {
-            let trees = parse_versions(kind, elision.texts.each_ref().map(String::as_str))?;
-            let merge = elision.is_valid(&trees).then(|| self.merge_trees(file, kind, &trees))??;
-            Some(Merge { result: elision.restore_runs(&merge.result)?, ..merge })
-        };
-        if let Some(merge) =
-            Elision::compute(if file == self.root { "" } else { file }, kind, texts).and_then(merge_shortened)
-        {
-            return Ok(merge);
-        }
-        let texts = texts.map(SourceText::to_text);
-        let trees = parse_versions(kind, texts.each_ref().map(AsRef::as_ref)).ok_or_else(|| {
-            let is_local = parse_file(kind, &texts[LOCAL]).is_none();
-            Conflict::describe_invalid_file(file, "the file has a syntax error or is too large to merge", is_local)
-        })?;
-        self.merge_trees(file, kind, &trees).ok_or_else(|| Conflict::describe_file(file, CHECK_FAILURE))
+/// Merges a file that both sides changed. `key` is its name, or empty for the root. The error is a conflict of the whole file.
+fn merge_file(file: &str, key: &str, texts: [&SourceText; 3]) -> Result<Merge<SourceText>, Conflict> {
+    let kind = classify_file(key);
+    if kind != FileKind::Module
+        && let Some(text) = as_sets::merge_as_sets(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref))
+    {
+        return Ok(Merge { result: text.into(), conflicts: Vec::new() });
     }
-
-    /// Returns `None` if a result with no conflict fails the check.
-    fn merge_trees(&self, file: &str, kind: FileKind, trees: &[Tree; 3]) -> Option<Merge<SourceText>> {
-        let (definitions, output) = (&self.definitions, Output::default());
-        let mut merger = Merger { file, trees, definitions, output, conflicts: Vec::new() };
-        merger.merge_nodes(trees.each_ref().map(|tree| &tree.root));
-        let Merger { output, conflicts, .. } = merger;
-        let final_spaces = trees.each_ref().map(|tree| tree.get_space(tree.tokens.len()));
-        let text = output.text + merge_value(final_spaces).unwrap_or(final_spaces[LOCAL]);
-
-        let is_correct =
-            |merged: Tree| MergeCheck([&trees[BASE], &trees[LOCAL], &trees[DEPLOYED], &merged]).is_correct();
-        (!conflicts.is_empty() || parse_file(kind, &text).is_some_and(is_correct))
-            .then_some(Merge { result: text.into(), conflicts })
+    if kind == FileKind::Records {
+        return records::merge_records(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref));
     }
+    let merge_shortened = |elision: Elision| {
+        let trees = parse_versions(kind, elision.texts.each_ref().map(String::as_str))?;
+        let merge = elision.is_valid(&trees).then(|| merge_trees(file, kind, &trees))??;
+        Some(Merge { result: elision.restore_runs(&merge.result)?, ..merge })
+    };
+    if let Some(merge) = Elision::compute(key, kind, texts).and_then(merge_shortened) {
+        return Ok(merge);
+    }
+    let texts = texts.map(SourceText::to_text);
+    let trees = parse_versions(kind, texts.each_ref().map(AsRef::as_ref)).ok_or_else(|| {
+        let is_local = parse_file(kind, &texts[LOCAL]).is_none();
+        Conflict::describe_invalid_file(file, "the file has a syntax error or is too large to merge", is_local)
+    })?;
+    merge_trees(file, kind, &trees).ok_or_else(|| Conflict::describe_file(file, CHECK_FAILURE))
+}
+
+/// Returns `None` if a result with no conflict fails the check.
+fn merge_trees(file: &str, kind: FileKind, trees: &[Tree; 3]) -> Option<Merge<SourceText>> {
+    let mut merger = Merger { file, trees, output: Output::default(), conflicts: Vec::new() };
+    merger.merge_nodes(trees.each_ref().map(|tree| &tree.root));
+    let Merger { output, conflicts, .. } = merger;
+    let final_spaces = trees.each_ref().map(|tree| tree.get_space(tree.tokens.len()));
+    let text = output.text + merge_value(final_spaces).unwrap_or(final_spaces[LOCAL]);
+
+    let is_correct = |merged: Tree| MergeCheck([&trees[BASE], &trees[LOCAL], &trees[DEPLOYED], &merged]).is_correct();
+    (!conflicts.is_empty() || parse_file(kind, &text).is_some_and(is_correct))
+        .then_some(Merge { result: text.into(), conflicts })
 }

@@ -290,5 +290,4 @@ fn pull_into_a_directory_of_a_discarded_version_advises_a_new_directory() {
     cluster.run_lifecycle("up", &[]).assert_status(0);
     let expected = "version 2 is not in the history; if the cluster was restored from a backup, pull into a new";
     assert_contains(cluster.run_json(2, &[&"pull", &"--out", &directory]), expected);
-    assert_contains(cluster.run_json(2, &[&"pull", &"--out", &directory, &"--base-version=1"]), expected);
 }

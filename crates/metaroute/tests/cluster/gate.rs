@@ -167,15 +167,14 @@ fn only_a_new_violation_refuses_and_only_an_admin_or_an_undo_can_accept_it() {
 fn rollback_accepts_a_violation_without_admin_only_if_it_restores_a_version_exactly() {
     let cluster = start_cluster();
     cluster.set_assertions(0, "reachable");
-    let rule = format!("{BLACKHOLE} and is_enabled");
-    for (is_enabled, rule) in [(false, &*rule), (false, ""), (true, "")] {
+    let allowance = "--allow=loss,assertion";
+    for (marker, rule) in [(0, BLACKHOLE), (0, ""), (1, "")] {
         let policy = std::fs::read_to_string(cluster.write_rule(&format!("{DETOUR}\n{rule}"))).unwrap();
-        let policy = cluster.write_file("hops.mr", &format!("let is_enabled = {is_enabled}\n{policy}"));
-        cluster.run_json(0, &[&"rollout", &policy]);
+        let policy = cluster.write_file("hops.mr", &format!("let marker = {marker}\n{policy}"));
+        cluster.run_json(0, &[&"rollout", &policy, &allowance]);
     }
     let token = cluster.run_command(&[&"token", &"create", &"ada", &"--right=deploy"]).assert_status(0).stdout;
     let token = format!("--token-file={}", cluster.write_file("ada.token", &token).display());
-    let allowance = "--allow=loss,assertion";
     cluster.assert_refusal(
         &[&"rollback", &"2", &"--base-version=3", &allowance, &token],
         "policy is not that of version 2",
@@ -184,7 +183,7 @@ fn rollback_accepts_a_violation_without_admin_only_if_it_restores_a_version_exac
     cluster.run_json(0, &[&"rollback", &"4", &"--base-version=5", &allowance, &token]);
 
     let inventory = write_inventory(&[&LINKS[..], &["a,c"]].concat());
-    cluster.run_json(0, &[&"network", &"update", &inventory.path()]);
+    cluster.run_json(0, &[&"network", &"update", &inventory.path(), &"--expect-version=6"]);
     cluster.assert_refusal(&[&"rollback", &"5", &allowance, &token], "inventory is not that of version 5");
     cluster.run_json(0, &[&"rollback", &"5", &"--inventory", &allowance, &token]);
 }

@@ -61,7 +61,8 @@ fn edits_of_one_version_merge_and_none_is_undone() {
     let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
     ada.roll_out_edit(0, "false\n", "false\n  deny prefix in [a::/16]\n");
     let stale = bob.run_json(1, &[&"rollout", &cluster.write_file("stale.mr", POLICY)]);
-    assert_contains(stale["reason"].as_str().unwrap(), "version 3 by ada:\n  removes p.mr:3: deny prefix in [a::/16]");
+    assert_contains(stale["reason"].as_str().unwrap(), "other authors have deployed:\n  version 3 by ada\n");
+    assert_contains(&stale["reversals"], "It undoes version 3 by ada: removes p.mr:3: deny prefix in [a::/16]");
 
     let merged = bob.roll_out_edit(0, "false\n", "false\n  deny prefix in [b::/16]\n");
     assert_eq!(
@@ -214,20 +215,20 @@ fn an_expected_version_never_overrides_the_pull_record() {
 }
 
 #[test]
-fn a_rollback_names_what_it_undoes_and_the_undone_edit_is_not_ignored() {
+fn a_rollback_names_what_it_undoes_and_a_later_edit_keeps_it() {
     let cluster = start_cluster();
     let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
     let rule = "  deny prefix in [a::/16]\n";
     ada.roll_out_edit(0, "false\n", &format!("false\n{rule}"));
     let text = cluster.run_command(&[&"rollback", &"2"]).assert_status(0).stdout;
     assert_contains(text.lines().take(4).collect::<String>(), "It undoes version 3 by ada: removes p.mr:3: deny");
-    assert_contains(&ada.roll_out_edit(1, "add 1", "add 2")["reason"], "an edit that version 4 by admin undid");
+    assert_eq!(ada.roll_out_edit(0, "add 1", "add 2")["merge_base_version"], 3);
+    assert_eq!(read_newest(&cluster), POLICY.replace("add 1", "add 2"));
 
     ada.run_json(0, &[&"pull", &"--out", &ada.directory]);
     ada.roll_out_edit(0, "false\n", &format!("false\n{rule}"));
-    // A colleague's change of the rule is no rollback.
     bob.run_json(0, &[&"pull", &"--out", &bob.directory]);
-    assert_contains(&bob.roll_out_edit(0, "a::/16", "b::/16")["reversals"], "version 5 by ada");
+    assert_contains(&bob.roll_out_edit(0, "a::/16", "b::/16")["reversals"], "version 6 by ada");
     assert_eq!(ada.roll_out_edit(0, "add 2", "add 3")["reversals"], json!([]));
     assert_eq!(read_newest(&cluster), fs::read_to_string(&bob.policy).unwrap().replace("add 2", "add 3"));
 }
@@ -315,33 +316,6 @@ fn every_policy_of_a_pulled_directory_includes_its_inventory_edit_or_fails() {
     let renamed = ada.directory.join("renamed.mr");
     fs::rename(&ada.policy, &renamed).unwrap();
     assert_eq!(ada.run_json(0, &[&"rollout", &renamed])["inventory_diff"]["routers"]["added_count"], 1);
-}
-
-#[test]
-fn a_rolled_back_edit_that_the_directory_no_longer_has_refuses_nothing() {
-    let cluster = start_cluster();
-    let [old_rule, own_rule] = ["b", "c"].map(|name| format!("  deny prefix in [a::/16, {name}::/16]\n"));
-    let bob = Engineer::new(&cluster, "bob");
-    bob.roll_out_edit(0, "{\n", &format!("{{\n{old_rule}"));
-    let ada = Engineer::new(&cluster, "ada");
-    bob.roll_out_edit(0, &old_rule, "");
-    ada.roll_out_edit(0, "false\n", &format!("false\n{own_rule}"));
-    cluster.run_json(0, &[&"rollback", &"4"]);
-    assert_contains(&ada.roll_out_edit(1, "add 1", "add 2")["reason"], "an edit that version 6 by admin undid");
-    ada.roll_out_edit(0, &own_rule, "");
-    assert_eq!(read_newest(&cluster), POLICY.replace("add 1", "add 2"));
-}
-
-#[test]
-fn a_rolled_back_edit_is_refused_after_its_line_moved() {
-    let (cluster, rule) = (start_cluster(), "  deny prefix in [a::/16]\n");
-    let ada = Engineer::new(&cluster, "ada");
-    ada.roll_out_edit(0, "{\n", "{\n  deny prefix in [b::/16]\n  deny prefix in [c::/16]\n");
-    ada.roll_out_edit(0, "false\n", &format!("false\n{rule}"));
-    cluster.run_json(0, &[&"rollback", &"3"]);
-    edit_file(&ada.policy, rule, "");
-    edit_file(&ada.policy, "{\n", &format!("{{\n{rule}"));
-    assert_contains(&ada.roll_out_edit(1, "add 1", "add 2")["reason"], "an edit that version 5 by admin undid");
 }
 
 #[test]

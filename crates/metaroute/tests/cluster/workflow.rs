@@ -48,7 +48,7 @@ fn run_rollout_job(
 }
 
 #[test]
-fn a_commit_deploys_its_inventory_and_a_review_names_only_changes_from_outside_the_repository() {
+fn a_commit_deploys_its_inventory_and_a_review_names_the_changes_that_it_undoes() {
     let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
     cluster.run_json(0, &[&"pull", &"--out", &repository.path()]);
     fs::remove_file(repository.path().join(".metaroute-base")).unwrap();
@@ -64,12 +64,9 @@ fn a_commit_deploys_its_inventory_and_a_review_names_only_changes_from_outside_t
     let token = cluster.run_command(&[&"token", &"create", &"review", &"--right=verify"]).stdout;
     let token = cluster.write_file("review", &token);
     let review_removal = || cluster.run_json(0, &[&"verify", &get_policy("rasmark"), &"--token-file", &token]);
-    assert!(!review_removal().to_string().contains("undo"));
-    // With a second token that can deploy, the author of version 2 may be a colleague who ran the script.
-    cluster.run_json(0, &[&"token", &"create", &"ci", &"--right=deploy"]);
     let review = review_removal();
-    assert_contains(&review["warnings"], "only with the token `admin`.\\nIt undoes version 2 by admin");
-    assert_eq!(review["reversals"], json!([]));
+    assert_contains(&review["reversals"], "It undoes version 2 by admin");
+    assert!(!review.to_string().contains("no base"), "{review}");
     cluster.run_json(0, &[&"rollout", &cluster.write_file("urgent.mr", &format!("{original}# Committed\n# Urgent\n"))]);
     assert_contains(&review_removal()["reversals"], "version 3 by admin");
 }

@@ -10,62 +10,52 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use utoipa::ToSchema;
 
-/// The policy or the inventory of a directory that `pull` wrote. Its base is the content of the newest of `submissions`
-/// that was committed, or else `version`.
+/// The record of the policy or the inventory of a directory that `pull` wrote. Its base is what the last committed one of
+/// `submissions` submitted, or else `version`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
 pub struct Checkout {
     /// The version that was pulled.
     pub version: u64,
-    /// Identifies the pull. A committed rollout with this ID and no `submission_id` counts as one of `submissions`. One
-    /// whose `submission_id` is not listed counts as an ambiguous submission.
-    pub id: String,
-    /// A committed rollout with this `pull_id`, another `id` and no `submission_id` counts as an ambiguous submission.
-    pub pull_id: Option<String>,
     /// The `policy_hash` or `network_hash` of the pull. If `version` has another, it is from another history.
     pub content_hash: Option<String>,
-    /// The rollouts that were started from the directory, oldest first.
-    #[serde(default)]
+    /// The last rollout from the directory that is known to be committed, and the later ones whose outcome is not known.
+    #[serde(default, deserialize_with = "deserialize_submissions")]
     pub submissions: Vec<CheckoutSubmission>,
 }
 
 /// A rollout that was started from a [`Checkout`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
 pub struct CheckoutSubmission {
     /// Its `submission_id`.
     pub id: String,
     /// The version that it created, if the client has seen the verdict. Otherwise it cannot commit after a rollout that
     /// lists it.
     pub version: Option<u64>,
-    /// Set if the files may or may not descend from the submitted ones, such as a draft beside them. It names those.
-    pub ambiguous_source: Option<String>,
+}
+
+/// The records and the queued rollouts of release 0.6.0 also list rollouts of other files, which were never their base.
+fn deserialize_submissions<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<CheckoutSubmission>, D::Error> {
+    #[derive(Deserialize)]
+    struct StoredSubmission {
+        #[serde(flatten)]
+        submission: CheckoutSubmission,
+        ambiguous_source: Option<String>,
+    }
+    let submissions = Vec::<StoredSubmission>::deserialize(deserializer)?.into_iter();
+    Ok(submissions.filter(|stored| stored.ambiguous_source.is_none()).map(|stored| stored.submission).collect())
 }
 
 impl Checkout {
+    /// Returns the version of the last pull or confirmed rollout.
+    pub fn get_recorded_version(&self) -> u64 {
+        self.submissions.iter().filter_map(|submission| submission.version).fold(self.version, u64::max)
+    }
+
     /// Lists the IDs of the submissions whose outcome the client does not know.
     pub fn list_unconfirmed_ids(&self) -> impl Iterator<Item = &String> {
         self.submissions.iter().filter(|submission| submission.version.is_none()).map(|submission| &submission.id)
-    }
-
-    /// Returns the message for a merge of `part_name` whose result depends on whether the submission of `version` is its base.
-    pub fn describe_ambiguous_base(&self, part_name: &str, version: u64) -> String {
-        format!(
-            "the base of the {part_name} is ambiguous: a rollout deployed version {version} from another copy of these files. \
-             Run `pull --out DIR --base-version {version}` if they had that edit, or `pull --out DIR --base-version {}` if \
-             they never had it. If they had only an earlier edit of a copy, pass its version.",
-            self.version
-        )
-    }
-
-    /// Returns the message for a policy that has the later deployed `addition`, but not all that was deployed since its base.
-    pub fn describe_possible_copy(&self, addition: &str) -> String {
-        format!(
-            "the base of the policy is ambiguous: it may be a copy of a later version, because it has a part of what other \
-             files have deployed since its base:\n  {addition}\nA merge would restore the rest, even if you removed it. Run \
-             `pull --out DIR --base-version {}`, which adds the rest to the files, and then repeat any such removal.",
-            self.version
-        )
     }
 }
 
@@ -76,13 +66,10 @@ pub struct Base {
     /// The version that was edited. It takes precedence over the checkouts.
     pub base_version: Option<u64>,
     pub policy_checkout: Option<Checkout>,
-    /// Without an inventory in the request, it states that the pulled inventory has no edit.
+    /// With a policy, it makes the inventory a part of the change only if that differs from this base.
     pub network_checkout: Option<Checkout>,
     /// The ID under which later checkouts list this rollout. It must differ if `request_id` or the files differ.
-    /// Files with this ID and no base are an ambiguous submission of every checkout of the same token, unless that is `admin`.
     pub submission_id: Option<String>,
-    /// Whether the omitted inventory of `network_checkout` was written since it got its base, so that it may undo an edit.
-    pub is_network_rewritten: bool,
     /// Whether the root file keeps the name that it has in the newest version.
     pub keeps_root_name: bool,
 }

@@ -4,7 +4,6 @@ use super::{Checkout, InventoryTexts, Verdict, VerdictState};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use utoipa::{IntoParams, ToSchema};
 
 /// Selects a stored verdict.
@@ -76,8 +75,6 @@ pub struct PullRequest {
     pub version: Option<u64>,
     pub policy_checkout: Option<Checkout>,
     pub network_checkout: Option<Checkout>,
-    /// If the base of the checkouts is ambiguous, the newest version whose edit their files had. The other bases include it.
-    pub base_version: Option<u64>,
 }
 
 /// The policy and the inventory of one version.
@@ -97,13 +94,6 @@ pub struct VersionFiles {
     pub policy_hash: String,
     /// The `content_hash` for a checkout of `network`.
     pub network_hash: Option<String>,
-    /// The ambiguous submissions that may be the base instead of `base_policy`, by version.
-    pub other_base_policies: BTreeMap<u64, Sources>,
-    /// The ambiguous submissions that may be the base instead of `base_network`, by version.
-    #[schema(value_type = BTreeMap<u64, InventoryTexts>)]
-    pub other_base_networks: BTreeMap<u64, NetworkFiles>,
-    /// The submissions of the checkouts that are not committed, and that no committed one supersedes.
-    pub uncommitted_submission_ids: Vec<String>,
     /// The request ID of a rollout from the checkouts that has no verdict yet, and so may change their base.
     pub pending_request_id: Option<String>,
 }

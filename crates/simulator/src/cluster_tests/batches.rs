@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response, Submission, Write};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Base, Blob, Checkout, RolloutRequest, VerdictState};
+use metaroute_protocol::{Base, Blob, Checkout, CheckoutSubmission, RolloutRequest, VerdictState};
 
 use crate::controllers::{Cluster, Controllers};
 use crate::fixtures::{create_network, load_policy};
@@ -47,14 +47,18 @@ fn submit_request(cluster: &mut Cluster, author: &str, request: RolloutRequest, 
 }
 
 #[test]
-fn an_edit_behind_a_queued_rollback_is_refused_if_its_files_have_the_undone_edit() {
+fn an_edit_behind_a_queued_rollback_does_not_restore_the_undone_edit() {
     let mut cluster = start_cluster();
     let committed = cluster.leader.state.get_committed_policy().unwrap();
-    let policy_checkout = Some(Checkout { version: 1, id: "directory".to_owned(), ..Checkout::default() });
-    let base = Base { policy_checkout, ..Base::default() };
+    let submissions = vec![CheckoutSubmission { id: "first".to_owned(), version: None }];
+    let policy_checkout = Some(Checkout { version: 1, submissions, ..Checkout::default() });
     let [first, second] = [&["first"][..], &["first", "second"]].map(|names| RolloutRequest {
         policy: add_definitions(&committed, names),
-        base: base.clone(),
+        base: Base {
+            policy_checkout: policy_checkout.clone(),
+            submission_id: names.last().map(ToString::to_string),
+            ..Base::default()
+        },
         ..RolloutRequest::default()
     });
     submit_request(&mut cluster, "ada", first, None);
@@ -68,8 +72,10 @@ fn an_edit_behind_a_queued_rollback_is_refused_if_its_files_have_the_undone_edit
     while cluster.leader.state.rollouts.is_empty() {
         cluster.run_for(Duration::from_millis(1));
     }
-    submit_request(&mut cluster, "ada", second, Some("an edit that version 3 by bob undid"));
+    submit_request(&mut cluster, "ada", second, None);
     cluster.wait_for_clients();
+    let newest: Sources = cluster.leader.state.get_committed_policy().unwrap().decode_shared().unwrap();
+    assert_eq!(["let first", "let second"].map(|text| newest.files[&newest.root].contains(text)), [false, true]);
 }
 
 #[test]

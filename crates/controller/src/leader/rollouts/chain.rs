@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use super::attempt::{Attempt, Parent};
 use super::{Action, Context, RolloutQueue};
 use crate::leader::acknowledgments::WaitReason;
-use crate::resolution::is_personal_token;
 use crate::state::{Change, Rollout};
 
 /// A rollout starts its merge only while fewer than this many before it wait for their merge or proof.
@@ -30,16 +29,8 @@ impl Rollout {
     /// Lists the IDs that it has in common with any queued rollout that may become its base or supersede it.
     fn list_checkout_ids(&self) -> impl Iterator<Item = &String> {
         (self.base.policy_checkout.iter())
-            .flat_map(|checkout| checkout.list_unconfirmed_ids().chain(&checkout.pull_id).chain([&checkout.id]))
+            .flat_map(|checkout| checkout.list_unconfirmed_ids())
             .chain(&self.base.submission_id)
-    }
-
-    /// Whether its policy may become a base of any checkout of its author.
-    fn is_external_submission(&self) -> bool {
-        self.base.submission_id.is_some()
-            && self.base.base_version.is_none()
-            && self.base.policy_checkout.is_none()
-            && is_personal_token(&self.author)
     }
 
     fn check_preconditions(&self, context: &Context) -> Result<(), String> {
@@ -80,7 +71,7 @@ impl RolloutQueue {
         // The parent of the next rollout. It is `None` behind one whose result is unknown or changes the inventory.
         let mut tip = Some(Parent::Version(newest));
         let (mut chain_length, mut is_growing) = (0, false);
-        let (mut resolving_count, mut external_authors) = (0, BTreeSet::new());
+        let mut resolving_count = 0;
         for rollout in context.state.rollouts.iter().filter(|rollout| rollout.record.is_none()) {
             let attempt = self.get_attempt_mut(rollout);
             if let Some(changes) = attempt.plan_bad_input(context, rollout) {
@@ -103,9 +94,7 @@ impl RolloutQueue {
                 continue;
             }
             // An earlier rollout from the same directory changes the base of this one.
-            let has_fixed_base = rollout.list_checkout_ids().all(|id| !checkout_ids.contains(id))
-                && (rollout.base.policy_checkout.is_none() || !external_authors.contains(&rollout.author));
-            external_authors.extend(rollout.is_external_submission().then_some(&rollout.author));
+            let has_fixed_base = rollout.list_checkout_ids().all(|id| !checkout_ids.contains(id));
             checkout_ids.extend(rollout.list_checkout_ids());
             let can_follow = rollout.is_plain_edit() && has_fixed_base;
             let chain_parent = tip.clone().filter(|_| can_follow || chain_length == 0);

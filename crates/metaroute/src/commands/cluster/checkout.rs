@@ -13,8 +13,6 @@ use std::time::{Duration, Instant};
 /// A command holds the lock only while it reads, merges and writes files, and never while it waits for the cluster.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// How many earlier rollouts of one draft stay in the record, so that `pull --base-version` can select them.
-const MAX_EARLIER_DRAFT_COUNT: usize = 16;
 
 #[derive(clap::Args, Default)]
 pub(super) struct BaseArguments {
@@ -61,14 +59,12 @@ impl BaseRecord {
     }
 }
 
-/// A policy file or an inventory in a pulled directory.
+/// A policy file in a pulled directory, or the inventory that was pulled into it.
 #[derive(Clone)]
 pub(super) struct PulledPath {
     pub(super) part: Part,
     /// The canonical path of the directory with the record.
     pub(super) directory: PathBuf,
-    /// The path relative to `directory`, unless it is the one that `pull` updates. The record is not the base of a draft.
-    pub(super) draft_name: Option<String>,
 }
 
 impl ClusterArguments {
@@ -76,7 +72,7 @@ impl ClusterArguments {
     pub(super) fn find_pulled_path(&self, path: &Path, part: Part) -> anyhow::Result<Option<PulledPath>> {
         // A path that does not resolve, such as a pipe, is in no directory.
         let (Ok(canonical), Ok(absolute)) = (path.canonicalize(), std::path::absolute(path)) else { return Ok(None) };
-        let (mut draft, mut directories) = (None, Vec::new());
+        let mut directories = Vec::new();
         // The ancestors before a `..` do not contain the path.
         for (_, parent) in absolute.ancestors().tuple_windows().take_while(|(child, _)| child.file_name().is_some()) {
             directories.extend(parent.canonicalize());
@@ -87,46 +83,34 @@ impl ClusterArguments {
             if record.cluster_id != self.load_config()?.cluster_id {
                 break;
             }
-            let pulled = PulledPath { part, directory: directory.to_owned(), draft_name: None };
-            let own_path = if part == Part::Policy { &record.policy } else { Path::new(NETWORK_DIRECTORY) };
-            if directory.join(own_path).canonicalize().is_ok_and(|own_path| own_path == canonical) {
-                return Ok(Some(pulled));
+            if part == Part::Policy
+                || directory.join(NETWORK_DIRECTORY).canonicalize().is_ok_and(|pulled| pulled == canonical)
+            {
+                return Ok(Some(PulledPath { part, directory: directory.to_owned() }));
             }
-            let name = canonical.strip_prefix(directory).unwrap_or(path).display().to_string();
-            draft.get_or_insert(PulledPath { draft_name: Some(name), ..pulled });
         }
-        Ok(draft)
+        Ok(None)
     }
 }
 
 /// Appends the submission `id` to `checkout`, and returns whether it is new. A retry keeps its position.
-pub(super) fn add_submission(checkout: &mut Checkout, id: &str, draft_name: Option<String>) -> bool {
-    if let Some(submission) = checkout.submissions.iter_mut().find(|submission| submission.id == id) {
-        submission.ambiguous_source.take_if(|_| draft_name.is_none());
-        return false;
-    }
-    checkout.submissions.push(CheckoutSubmission { id: id.to_owned(), version: None, ambiguous_source: draft_name });
-    true
+pub(super) fn add_submission(checkout: &mut Checkout, id: &str) -> bool {
+    let is_new = checkout.submissions.iter().all(|submission| submission.id != id);
+    checkout.submissions.extend(is_new.then(|| CheckoutSubmission { id: id.to_owned(), version: None }));
+    is_new
 }
 
-/// Records that the submission `id` created `version`, and removes the submissions that can no longer be the base. Returns
-/// false if the base is newer, as it may be after the retry of an old request.
-pub(super) fn confirm_submission(checkout: &mut Checkout, id: &str, version: u64) -> bool {
-    let submissions = &mut checkout.submissions;
-    let Some(index) = submissions.iter().position(|submission| submission.id == id) else { return false };
-    let source = submissions[index].ambiguous_source.clone();
-    let is_newer = |other: &CheckoutSubmission| other.ambiguous_source.is_none() && other.version > Some(version);
-    if version <= checkout.version || submissions.iter().any(is_newer) {
-        submissions.remove(index);
-        return false;
+/// Records that the submission `id` created `version`, or that it never will. Returns whether it has become the base.
+pub(super) fn finish_submission(checkout: &mut Checkout, id: &str, version: Option<u64>) -> bool {
+    let is_pending = |submission: &CheckoutSubmission| submission.id == id && submission.version.is_none();
+    let Some(index) = checkout.submissions.iter().position(is_pending) else { return false };
+    // The retry of an old request can report a version before the base.
+    let is_base = version > Some(checkout.get_recorded_version());
+    if is_base {
+        checkout.submissions[index].version = version;
+        checkout.submissions.drain(..index);
+    } else {
+        checkout.submissions.remove(index);
     }
-    submissions[index].version = Some(version);
-    let is_replaced = |earlier: &CheckoutSubmission| {
-        earlier.version < Some(version) && (source.is_none() || earlier.ambiguous_source == source)
-    };
-    let kept_count = if source.is_some() { MAX_EARLIER_DRAFT_COUNT } else { 0 };
-    let replaced_count = submissions[..index].iter().filter(|earlier| is_replaced(earlier)).count();
-    let replaced = submissions.extract_if(..index, |earlier| is_replaced(earlier));
-    replaced.take(replaced_count.saturating_sub(kept_count)).for_each(drop);
-    true
+    is_base
 }

@@ -1,9 +1,7 @@
 //! The record of a pulled directory's base, which `pull` and `rollout` rewrite.
 
-use super::checkout::Part;
-use anyhow::{Context, ensure};
-use itertools::Itertools;
-use metaroute_api::Checkout;
+use anyhow::{Context, bail};
+use metaroute_api::{Checkout, CheckoutSubmission};
 use metaroute_network::{NetworkFiles, hash_text};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -14,8 +12,8 @@ use std::path::{Path, PathBuf};
 
 pub(super) const RECORD_FILE: &str = ".metaroute-base";
 pub(super) const NETWORK_DIRECTORY: &str = "network";
-/// Releases 0.3.0 to 0.5.0 wrote format 1, which has no field `format`.
-pub(super) const RECORD_FORMAT: u32 = 2;
+/// Releases 0.3.0 to 0.5.0 wrote format 1, which has no field `format`, and release 0.6.0 format 2.
+pub(super) const RECORD_FORMAT: u32 = 3;
 
 /// The contents of [`RECORD_FILE`], in JSON. It alone determines the base, so a copy of the directory has the same base.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -27,14 +25,10 @@ pub(super) struct BaseRecord {
     pub(super) policy_checkout: Checkout,
     /// Refers to the last pulled version that had an inventory.
     pub(super) network_checkout: Option<Checkout>,
-    /// The result of [`hash_inventory`] for that version. Format 1 has none.
+    /// The result of [`hash_inventory`] for the files that were last pulled or deployed, if it is known.
     pub(super) network_hash: Option<u64>,
     /// The hash of each file other than the root when it was last pulled or deployed, by its name in the policy.
     pub(super) file_hashes: BTreeMap<String, u64>,
-    /// The result of [`Self::hash_metadata`] for each [`Part`] when it was last pulled or deployed. It never selects a base:
-    /// an equal hash only proves that no other files were copied over those.
-    #[serde(default)]
-    pub(super) metadata_hashes: [Option<u64>; 2],
     /// A retry of the last rollout must include the inventory if that did, even after a `pull`.
     pub(super) last_submission_id: Option<String>,
     /// What a `pull` has yet to write before the files have this base, by their path relative to the record.
@@ -52,13 +46,19 @@ pub(super) struct PendingWrite {
 #[derive(Deserialize)]
 struct RecordHeader {
     format: Option<u32>,
+    policy_checkout: Option<CheckoutHeader>,
+}
+
+#[derive(Deserialize)]
+struct CheckoutHeader {
+    /// In format 2: the ID that format 1 gave the directory, until its next pull.
+    id: Option<String>,
 }
 
 /// Format 1.
 #[derive(Deserialize)]
 struct LegacyRecord {
     cluster_id: String,
-    pull_id: Option<String>,
     policy: PathBuf,
     version: u64,
     network_version: Option<u64>,
@@ -67,19 +67,16 @@ struct LegacyRecord {
 }
 
 impl LegacyRecord {
-    /// The history has the rollouts from such a directory under an ID that comes from the `metadata` of the record.
-    fn into_record(self, metadata: &fs::Metadata) -> BaseRecord {
-        let id = format!("{:x}-{:x}-{:x}", metadata.ino(), metadata.mtime(), metadata.mtime_nsec());
-        let checkout = Checkout { version: self.version, id, pull_id: self.pull_id, ..Checkout::default() };
+    fn into_record(self) -> BaseRecord {
+        let create_checkout = |version| Checkout { version, ..Checkout::default() };
         BaseRecord {
             format: RECORD_FORMAT,
             cluster_id: self.cluster_id,
             policy: self.policy,
-            network_checkout: self.network_version.map(|version| Checkout { version, ..checkout.clone() }),
-            policy_checkout: checkout,
+            policy_checkout: create_checkout(self.version),
+            network_checkout: self.network_version.map(create_checkout),
             network_hash: None,
             file_hashes: self.file_hashes,
-            metadata_hashes: [None; 2],
             last_submission_id: None,
             pending_writes: BTreeMap::new(),
         }
@@ -91,37 +88,36 @@ impl BaseRecord {
         let path = directory.join(RECORD_FILE);
         let read_record = || {
             let bytes = fs::read(&path)?;
-            let Some(format) = serde_json::from_slice::<RecordHeader>(&bytes)?.format else {
-                return Ok(serde_json::from_slice::<LegacyRecord>(&bytes)?.into_record(&path.metadata()?));
-            };
-            ensure!(
-                format == RECORD_FORMAT,
-                "it has format {format}, and this release reads formats 1 to {RECORD_FORMAT}"
-            );
-            Ok(serde_json::from_slice(&bytes)?)
+            let header: RecordHeader = serde_json::from_slice(&bytes)?;
+            match header.format {
+                Some(RECORD_FORMAT) => Ok(serde_json::from_slice(&bytes)?),
+                Some(2) => Ok(serde_json::from_slice::<Self>(&bytes)?
+                    .migrate(header.policy_checkout.and_then(|checkout| checkout.id))),
+                Some(format) => bail!("it has format {format}, and this release reads formats 1 to {RECORD_FORMAT}"),
+                None => {
+                    let metadata = path.metadata()?;
+                    let id = format!("{:x}-{:x}-{:x}", metadata.ino(), metadata.mtime(), metadata.mtime_nsec());
+                    Ok(serde_json::from_slice::<LegacyRecord>(&bytes)?.into_record().migrate(Some(id)))
+                }
+            }
         };
         path.exists().then(read_record).transpose().with_context(|| format!("cannot read {}", path.display()))
     }
 
-    /// Hashes the inode and the change time of each file of `part`. Every write or replacement of a file changes them.
-    pub(super) fn hash_metadata(&self, directory: &Path, part: Part) -> u64 {
-        let (root, network) = (directory.join(&self.policy), directory.join(NETWORK_DIRECTORY));
-        let paths = match part {
-            Part::Policy => {
-                self.file_hashes.keys().map(|name| root.with_file_name(name)).chain([root.clone()]).sorted()
-            }
-            Part::Inventory => {
-                network.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()).chain([network]).sorted()
-            }
-        };
-        let metadata = paths.flat_map(|path| [path.symlink_metadata(), path.metadata()]);
-        let values = metadata.map(|result| result.ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec())));
-        hash_text(&format!("{:?}", values.collect_vec()))
-    }
-
-    /// Whether a file of `part` may have been written since it was last pulled or deployed, even with the same text.
-    pub(super) fn is_rewritten(&self, directory: &Path, part: Part) -> bool {
-        self.metadata_hashes[part as usize] != Some(self.hash_metadata(directory, part))
+    /// Completes a record of an earlier format. The history has the rollouts of releases up to 0.5.0 under `directory_id`.
+    fn migrate(mut self, directory_id: Option<String>) -> Self {
+        // Format 2 kept the hash of the pulled inventory after a rollout.
+        self.network_hash
+            .take_if(|_| self.network_checkout.as_ref().is_some_and(|checkout| !checkout.submissions.is_empty()));
+        for checkout in self
+            .network_checkout
+            .iter_mut()
+            .chain([&mut self.policy_checkout])
+            .filter(|checkout| checkout.content_hash.is_none())
+        {
+            checkout.submissions.splice(..0, directory_id.clone().map(|id| CheckoutSubmission { id, version: None }));
+        }
+        Self { format: RECORD_FORMAT, ..self }
     }
 
     /// Replaces the record atomically and durably. The caller holds the lock of `directory`.

@@ -22,43 +22,36 @@ fn a_rewritten_record_revives_no_rolled_back_edit() {
     ada.add_rule("1::/16").roll_out(0, &[]);
     cluster.run_json(0, &[&"rollback", &"1"]);
     ada.run_shell("cp .metaroute-base copy; mv copy .metaroute-base");
-    assert_contains(&ada.add_rule("2::/16").roll_out(1, &[])["reason"], "an edit that version 3 by admin undid");
-    ada.run_pull(0, &[]);
-    ada.roll_out(0, &[]);
+    assert_contains(&ada.roll_out(1, &[])["reason"], "no edit since their base, version 2");
+    ada.add_rule("2::/16").roll_out(0, &[]);
     assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
+    ada.run_pull(0, &[]);
+    assert_eq!(list_edits(&ada.path), ["2::/16"]);
 }
 
 #[test]
-fn a_deployed_draft_is_a_possible_base() {
+fn any_policy_file_of_the_directory_becomes_its_base() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    bob.add_rule("9::/16").roll_out(0, &[]);
+    ada.deploy_policy_copy("copy", "1::/16", &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "9::/16"]);
+    ada.run_shell("sed s/1::/2::/ copy/p.mr > p.mr");
+    ada.roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["2::/16", "9::/16"]);
+}
+
+#[test]
+fn a_rollout_from_elsewhere_is_a_concurrent_edit_whatever_its_token() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");
-    let deploy_draft = |prefix: &str| {
-        ada.run_shell("cp p.mr draft.mr");
-        ada.edit_file("draft.mr", "\n}", &format!("\n  deny prefix in [{prefix}]\n}}"));
-        ada.run_json(0, &[&"rollout", &ada.path.join("draft.mr")], &[]);
-    };
-    deploy_draft("1::/16");
-    ada.run_shell("mv draft.mr p.mr");
-    assert_contains(&ada.edit_file("p.mr", "1::", "2::").roll_out(1, &[])["reason"], "--base-version 2` if they had");
-    assert_contains(ada.run_pull(1, &[]), "ambiguous");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    ada.roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
-
-    // The root file never has the edit of these drafts.
-    deploy_draft("3::/16");
-    assert_contains(&ada.add_rule("4::/16").roll_out(1, &[])["reason"], "--base-version 2` if they never");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    ada.roll_out(0, &[]);
-    deploy_draft("5::/16");
-    ada.run_pull(0, &[]);
-    assert_eq!(list_edits(&ada.path), ["2::/16", "3::/16", "4::/16", "5::/16"]);
-
-    // Both bases give the same result.
-    deploy_draft("6::/16");
-    ada.run_shell("mv draft.mr p.mr");
-    ada.add_rule("7::/16").roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), list_edits(&ada.path));
+    ada.deploy_policy_copy("../outside", "1::/16", &[]);
+    ada.run_shell("cp -r network ../outside; sed s/1::/2::/ ../outside/p.mr > p.mr");
+    ada.edit_file("../outside/network/links.csv", "a,b,10", "a,b,99");
+    ada.run_json(0, &[&"network", &"update", &cluster.directory.path().join("outside/network")], &[]);
+    let verdict = ada.roll_out(0, &[]);
+    assert_eq!([&verdict["merge_base_version"], &verdict["base_version"]], [1, 3]);
+    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16", "a,b"]);
 }
 
 #[test]
@@ -192,22 +185,6 @@ fn a_version_of_another_history_is_no_base() {
 }
 
 #[test]
-fn a_conflict_names_the_newest_version_that_introduced_it() {
-    let cluster = start_cluster();
-    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
-    ada.edit_file("p.mr", "originate 0", "originate 5");
-    for prefix in ["1::/16", "2::/16", "3::/16"] {
-        ada.add_rule(prefix).roll_out(0, &[]);
-    }
-    ada.edit_file("p.mr", "originate 5", "originate 0").roll_out(0, &[]);
-    bob.add_rule("4::/16").roll_out(0, &[]);
-    bob.run_pull(0, &[]);
-    ada.edit_file("p.mr", "originate 0", "originate 5").roll_out(0, &[]);
-    let refusal = bob.edit_file("p.mr", "originate 0", "originate 9").roll_out(1, &[]);
-    assert_contains(&refusal["reason"], "conflicts with version 7 by ada");
-}
-
-#[test]
 fn a_file_that_cannot_be_loaded_has_the_error_of_check() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");
@@ -225,220 +202,42 @@ fn a_file_that_cannot_be_loaded_has_the_error_of_check() {
 }
 
 #[test]
-fn a_record_that_is_older_than_its_files_drops_no_removal() {
+fn a_directory_that_cannot_record_a_rollout_deploys_nothing() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");
-    ada.run_shell("cp .metaroute-base saved");
-    ada.add_rule("1::/16").roll_out(0, &[]);
-    ada.run_shell("mv saved .metaroute-base");
-    assert_contains(&ada.edit_file("p.mr", "1::", "2::").roll_out(1, &[])["reason"], "version 2 from another copy");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    ada.roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
-}
-
-#[test]
-fn a_record_that_is_older_than_its_files_drops_no_reversal_in_the_inventory() {
-    let cluster = start_cluster();
-    let ada = PulledDirectory::new(&cluster, "ada");
-    ada.run_shell("cp .metaroute-base saved");
-    ada.edit_file("network/links.csv", "a,b,10", "a,b,99").roll_out(0, &[]);
-    ada.run_shell("mv saved .metaroute-base");
-    let refusal = ada.edit_file("network/links.csv", "a,b,99", "a,b,10").add_rule("1::/16").roll_out(1, &[]);
-    assert_contains(&refusal["reason"], "the base of the inventory is ambiguous");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    ada.roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["1::/16"]);
-}
-
-#[test]
-fn a_read_only_directory_deploys_and_drops_no_later_removal() {
-    let cluster = start_cluster();
-    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
-    bob.add_rule("1::/16").roll_out(0, &[]);
     // File modes apply to root only without this capability.
     let prefix = if rustix::process::geteuid().is_root() { "setpriv --bounding-set=-dac_override" } else { "" };
-    let (binary, record) = (env!("CARGO_BIN_EXE_metaroute"), ada.read_record());
-    ada.add_rule("2::/16").run_shell(&format!(
-        "chmod a-w .; trap 'chmod u+w .' EXIT; {prefix} '{binary}' rollout p.mr --cluster ../cluster.toml >/dev/null"
-    ));
-    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
-    assert_eq!(ada.read_record(), record);
-    assert_contains(&ada.edit_file("p.mr", "2::", "3::").roll_out(1, &[])["reason"], "is ambiguous");
+    let command = format!("{prefix} '{}' rollout p.mr --cluster ../cluster.toml", env!("CARGO_BIN_EXE_metaroute"));
+    ada.add_rule("1::/16")
+        .run_shell(&format!("chmod a-w .; trap 'chmod u+w .' EXIT; {command} 2>&1 | grep -q 'must update its record'"));
+    assert_eq!(list_deployed_edits(&cluster), [""; 0]);
 }
 
 #[test]
-fn a_file_that_was_deployed_from_outside_and_copied_in_drops_no_removal() {
-    let cluster = start_cluster();
-    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
-    ada.deploy_policy_copy("../outside", "1::/16", &[]);
-    ada.run_shell("sed s/1::/2::/ ../outside/p.mr > p.mr");
-    assert_contains(&ada.roll_out(1, &[])["reason"], "--base-version 2` if they had");
-    // For a colleague, it is an ordinary version.
-    bob.edit_file("list.txt", "\n", "\n3::/16\n").roll_out(0, &[]);
-    assert_contains(ada.run_pull(1, &[]), "--base-version 1` if they never");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    ada.roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["2::/16", "3::/16"]);
-
-    // Nothing was copied over files that were not written since their last rollout.
-    ada.deploy_policy_copy("../outside", "4::/16", &[]);
-    ada.run_pull(0, &[]);
-    assert_eq!(list_edits(&ada.path), ["2::/16", "3::/16", "4::/16"]);
-}
-
-#[test]
-fn an_inventory_that_was_deployed_from_outside_is_a_possible_base_only_of_rewritten_files() {
+fn pull_checks_the_effects_of_its_merge() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");
-    ada.run_shell("cp -r network ../outside");
-    ada.edit_file("../outside/links.csv", "a,b,10", "a,b,99");
-    ada.run_json(0, &[&"network", &"update", &cluster.directory.path().join("outside")], &[]);
     ada.add_rule("1::/16").roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "a,b"]);
-
-    ada.run_shell("sed s/99/10/ ../outside/links.csv > network/links.csv");
-    assert_contains(&ada.add_rule("2::/16").roll_out(1, &[])["reason"], "the base of the inventory is ambiguous");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    ada.roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
-}
-
-#[test]
-fn files_that_were_deployed_with_their_own_base_are_a_concurrent_edit() {
-    let cluster = start_cluster();
-    let ada = PulledDirectory::new(&cluster, "ada");
-    ada.deploy_policy_copy("../outside", "1::/16", &[&"--base-version=1"]);
-    assert_contains(&ada.add_rule("2::/16").roll_out(0, &[])["warnings"], "`--base-version 2`");
-    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
-}
-
-/// Deploys a rule from outside a directory with the admin token, and then its correction from within. Returns that verdict.
-fn correct_external_rule(cluster: &TestCluster) -> (PulledDirectory<'_>, Value) {
-    let token = cluster.directory.path().join("credentials/admin.token");
-    let directory = PulledDirectory { token, ..PulledDirectory::new(cluster, "ada") };
-    directory.deploy_policy_copy("../outside", "1::/16", &[]);
-    directory.run_shell("sed s/1::/2::/ ../outside/p.mr > p.mr");
-    let verdict = directory.roll_out(0, &[]);
-    (directory, verdict)
-}
-
-#[test]
-fn a_verdict_names_a_version_that_the_admin_token_deployed_from_outside() {
-    let cluster = start_cluster();
-    let (directory, verdict) = correct_external_rule(&cluster);
-    assert_contains(&verdict["warnings"], "repeat the command with `--base-version 2`");
-    directory.roll_out(0, &[&"--base-version=2"]);
-    assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_file_that_a_shared_token_deployed_and_that_was_copied_in_drops_no_removal() {
-    let cluster = start_cluster();
-    correct_external_rule(&cluster);
-    assert_eq!(list_deployed_edits(&cluster), ["2::/16"], "known issue: the copied edit counts as a colleague's");
-}
-
-#[test]
-fn a_copy_of_the_files_of_a_colleague_that_keeps_one_of_their_additions_drops_no_removal() {
-    let cluster = start_cluster();
-    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
-    bob.add_rule("1::/16").roll_out(0, &[]);
-    bob.edit_file("list.txt", "\n", "\n2::/16\n").roll_out(0, &[]);
-    ada.run_shell("cp ../bob/p.mr ../bob/list.txt .");
-    let refusal = ada.edit_file("list.txt", "2::", "3::").roll_out(1, &[]);
-    assert_contains(&refusal["reason"], "p.mr: deny prefix in [1::/16]");
-    assert_contains(ada.run_pull(1, &[]), "`pull --out DIR --base-version 1`");
-    ada.run_pull(0, &[&"--base-version=1"]);
-    ada.edit_file("list.txt", "2::/16\n", "").roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "3::/16"]);
-
-    // A copy that lacks nothing has one result for every base.
-    bob.run_shell("cp ../ada/list.txt .");
-    bob.add_rule("4::/16").roll_out(0, &[]);
-    ada.run_shell("cp ../bob/p.mr .");
-    ada.run_pull(0, &[]);
-
-    // An addition that a draft explains is no sign of another copy.
-    ada.deploy_policy_copy("draft", "5::/16", &[]);
-    bob.edit_file("list.txt", "\n", "\n6::/16\n").roll_out(0, &[]);
-    ada.run_shell("cp draft/p.mr .");
-    ada.run_json(0, &[&"verify", &ada.add_rule("7::/16").path.join("p.mr")], &[]);
-    ada.run_pull(0, &[]);
-    assert_eq!(list_edits(&ada.path), ["1::/16", "3::/16", "4::/16", "5::/16", "6::/16", "7::/16"]);
-}
-
-#[test]
-fn a_copied_list_with_one_replaced_prefix_drops_no_removal() {
-    let cluster = start_cluster();
     let bob = PulledDirectory::new(&cluster, "bob");
-    bob.add_rule("1::/16").roll_out(0, &[]);
-    let ada = PulledDirectory::new(&cluster, "ada");
-    bob.edit_file("p.mr", "1::/16", "1::/16, 2::/16, 3::/16").roll_out(0, &[]);
-    ada.run_shell("cp ../bob/p.mr .");
-    assert_contains(&ada.edit_file("p.mr", "3::", "4::").roll_out(1, &[])["reason"], "may be a copy");
-    assert_contains(ada.run_pull(1, &[]), "may be a copy");
-    ada.edit_file("p.mr", "2::/16, ", "").roll_out(0, &[]);
-}
-
-#[test]
-fn a_new_list_entry_with_a_qualifier_undoes_no_change() {
-    let cluster = start_cluster();
-    PulledDirectory::new(&cluster, "bob").add_rule("1::/16 le 48").roll_out(0, &[]);
-    let ada = PulledDirectory::new(&cluster, "ada");
-    let verdict = ada.edit_file("p.mr", "le 48", "le 48, 2::/16 le 48").roll_out(0, &[]);
-    assert!(!verdict.to_string().contains("undoes"), "{verdict}");
-}
-
-#[test]
-fn a_common_addition_merges_if_only_its_position_or_a_comment_differs() {
-    let cluster = start_cluster();
-    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
-    bob.add_rule("1::/16").edit_file("list.txt", "ffff::/16\n", "# Monday\nffff::/16\n2::/16\n").roll_out(0, &[]);
-    ada.edit_file("p.mr", "  deny", "  deny prefix in [1::/16]\n  deny");
-    ada.edit_file("list.txt", "ffff::/16\n", "# Tuesday\n2::/16\n3::/16\nffff::/16\n");
-    ada.run_json(0, &[&"verify", &ada.path.join("p.mr")], &[]);
-    ada.run_pull(0, &[]);
-    assert_eq!(list_edits(&ada.path), ["1::/16", "2::/16", "3::/16"]);
-
-    bob.edit_file("p.mr", "1::/16", "1::/16, 4::/16 le 24").roll_out(0, &[]);
-    ada.edit_file("p.mr", "1::/16", "4::/16 le 24, 1::/16").roll_out(0, &[]);
-    ada.run_pull(0, &[]);
-
-    // Ada may have copied the file and reverted the maximum.
-    bob.add_rule("5::/16").edit_file("p.mr", "10000", "20000").roll_out(0, &[]);
-    assert_contains(&ada.add_rule("5::/16").roll_out(1, &[])["reason"], "may be a copy");
-}
-
-#[test]
-fn a_base_version_does_not_undo_a_draft_inventory() {
-    let cluster = start_cluster();
-    let ada = PulledDirectory::new(&cluster, "ada");
-    ada.run_shell("cp -r network draft");
-    ada.edit_file("draft/links.csv", "a,b,10", "a,b,99");
-    ada.run_json(0, &[&"network", &"update", &ada.path.join("draft")], &[]);
-    let refusal = ada.add_rule("1::/16").roll_out(1, &[&"--base-version=2"]);
-    assert_contains(&refusal["reason"], "the base of the inventory is ambiguous");
-    ada.run_pull(0, &[]);
-    ada.roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "a,b"]);
-}
-
-#[test]
-fn the_base_version_of_a_draft_does_not_confirm_a_copied_policy() {
-    let cluster = start_cluster();
-    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
-    ada.deploy_policy_copy("draft", "1::/16", &[]);
-    bob.run_pull(0, &[]);
-    bob.add_rule("2::/16").edit_file("list.txt", "\n", "\n3::/16\n").roll_out(0, &[]);
-    ada.run_shell("cp ../bob/p.mr ../bob/list.txt .");
-    ada.edit_file("list.txt", "3::/16\n", "");
+    let rule = "  deny prefix in [1::/16]\n";
+    ada.edit_file("p.mr", rule, "").edit_file("list.txt", "\n", "\n1::/16\n").roll_out(0, &[]);
+    let expected = "yours:  p.mr:4: deny prefix in [1::/16] (removed)";
+    let reason = bob.edit_file("p.mr", rule, "").roll_out(1, &[])["reason"].clone();
     assert_contains(
-        ada.run_pull(1, &[&"--base-version=2"]),
-        "repeat any such removal. Also pass `--base-version 2` again",
+        &reason,
+        &format!("conflicts with version 3 by ada:\\n  {expected}\\n  theirs: list.txt:2: 1::/16"),
     );
-    ada.run_pull(0, &[&"--base-version=1", &"--base-version=2"]);
-    ada.edit_file("list.txt", "3::/16\n", "").roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["1::/16", "2::/16"]);
+    assert_contains(bob.run_pull(1, &[]), expected);
+    assert_eq!(list_edits(&bob.path), [""; 0]);
+}
+
+#[test]
+fn keep_local_writes_both_edits_if_their_effects_overlap() {
+    let cluster = start_cluster();
+    let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
+    ada.edit_file("p.mr", "extend ", "extend if prefix in [1::/16] then add 5 else ").roll_out(0, &[]);
+    bob.edit_file("p.mr", "add link.metric", "add 7");
+    assert_contains(bob.run_pull(1, &[]), "yours runs `add 7`, theirs runs `add 5`, the merge runs `add 5`");
+    assert_contains(&bob.run_pull(0, &[&"--keep-local"])["conflict"], "prefix 1::/16");
+    assert_contains(bob.read_file("p.mr"), "then add 5 else add 7");
 }

@@ -1,11 +1,11 @@
-//! Directories that releases 0.3.0 to 0.5.0 pulled and deployed from.
+//! Directories that earlier releases pulled and deployed from.
 
 use super::*;
 use metaroute_network::{NetworkFiles, hash_text};
 use serde_json::json;
 use std::os::unix::fs::MetadataExt;
 
-/// Gives `directory` the record of format 1 with `extra_fields`, and deploys its files with the request of those releases.
+/// Gives `directory` the record of format 1 with `extra_fields`, and deploys its files under the ID that it implies.
 fn deploy_with_format_1(directory: &PulledDirectory, extra_fields: &Value) {
     let version = &directory.cluster.run_json(0, &[&"history"])["versions"][0]["version"];
     let (cluster_id, pull_id) = (&directory.read_record()["cluster_id"], format!("pull-{version}"));
@@ -15,11 +15,10 @@ fn deploy_with_format_1(directory: &PulledDirectory, extra_fields: &Value) {
     record.as_object_mut().unwrap().extend(extra_fields.as_object().unwrap().clone());
     let metadata = write_file(&directory.path, RECORD_FILE, record.to_string()).metadata().unwrap();
     let id = format!("{:x}-{:x}-{:x}", metadata.ino(), metadata.mtime(), metadata.mtime_nsec());
-    let checkout = json!({ "version": version, "id": id, "pull_id": pull_id });
     let files = json!({ "p.mr": directory.read_file("p.mr"), "list.txt": directory.read_file("list.txt") });
     let body = json!({
         "policy": { "root": "p.mr", "files": files }, "network": NetworkFiles::read(&directory.path.join("network")).unwrap(),
-        "policy_checkout": checkout, "network_checkout": checkout,
+        "base_version": version, "submission_id": id,
     });
     assert_eq!(post_rollout(directory.cluster, &pull_id, body)["state"], "deployed");
 }
@@ -47,17 +46,24 @@ fn a_record_of_format_1_keeps_its_base_and_its_edits() {
 }
 
 #[test]
-fn a_copied_record_of_format_1_has_an_ambiguous_base() {
+fn a_record_of_format_2_keeps_its_base_and_ignores_its_drafts() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");
-    deploy_with_format_1(ada.add_rule("1::/16"), &json!({}));
-    cluster.run_json(0, &[&"rollback", &"1"]);
-    ada.run_shell("cp .metaroute-base copy; mv copy .metaroute-base");
-    assert_contains(&ada.add_rule("2::/16").roll_out(1, &[])["reason"], "version 2 from another copy");
-    assert_contains(ada.run_pull(1, &[]), "version 2 from another copy");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    ada.roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), ["2::/16"]);
+    let pulled_hash = ada.read_record()["network_hash"].clone();
+    ada.edit_file("network/links.csv", "a,b,10", "a,b,99").add_rule("1::/16").roll_out(0, &[]);
+    let mut record = ada.read_record();
+    ada.deploy_policy_copy("draft", "2::/16", &[]);
+    let mut draft = ada.read_record()["policy_checkout"]["submissions"][0].clone();
+    draft["ambiguous_source"] = "draft/p.mr".into();
+    record["policy_checkout"]["submissions"].as_array_mut().unwrap().push(draft);
+    for part in ["policy_checkout", "network_checkout"] {
+        (record[part]["id"], record[part]["pull_id"]) = ("pull".into(), Value::Null);
+    }
+    (record["format"], record["network_hash"], record["metadata_hashes"]) = (2.into(), pulled_hash, json!([1, 2]));
+    write_file(&ada.path, RECORD_FILE, record.to_string());
+    ada.edit_file("network/links.csv", "a,b,99", "a,b,10").edit_file("p.mr", "1::", "3::").roll_out(0, &[]);
+    assert_eq!(list_deployed_edits(&cluster), ["2::/16", "3::/16"]);
+    assert_eq!(ada.read_record()["format"], 3);
 }
 
 #[test]

@@ -4,7 +4,6 @@ mod bases;
 mod earlier_releases;
 mod model;
 mod pulls;
-mod reversals;
 
 use crate::common::{Arguments, create_command, write_file};
 use crate::fixture::{TestCluster, assert_contains, send_request};

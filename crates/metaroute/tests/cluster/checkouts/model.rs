@@ -1,4 +1,4 @@
-//! Several authors pull, edit, copy, rename, stash, interrupt and roll out in a seeded order. They also deploy drafts and
+//! Several authors pull, edit, copy, rename, stash, interrupt and roll out in a seeded order. They also deploy
 //! copies, and restore old records. Every version and every directory must have exactly the edits that a three-way merge of
 //! sets predicts.
 
@@ -16,17 +16,6 @@ type Edits = BTreeSet<String>;
 struct DirectoryModel {
     base: Edits,
     local: Edits,
-    /// The prefixes that rollouts from the directory have added since its last pull.
-    deployed_prefixes: Edits,
-    has_deployed: bool,
-    /// Whether a copy from the same pull has deployed.
-    may_be_ambiguous: bool,
-    /// The version that has `base`, if the record does not name it as the base.
-    unrecorded_version: Option<usize>,
-    /// Whether `base` was copied in from outside the directory. Only the author's token relates it to the directory.
-    has_external_base: bool,
-    /// Whether a rollback has followed one of those rollouts, or a later version has changed a link metric again.
-    may_have_undone_edit: bool,
 }
 
 impl DirectoryModel {
@@ -42,10 +31,10 @@ impl DirectoryModel {
     }
 }
 
-/// How a rollout fails to become the recorded base of its directory.
+/// Where a rollout has its files and its record, other than in the pulled directory as it is.
 #[derive(Clone, Copy, PartialEq)]
 enum RolloutSource {
-    Draft,
+    Subdirectory,
     ExternalCopy,
     StaleRecord,
 }
@@ -56,8 +45,6 @@ struct Simulation<'a> {
     models: [DirectoryModel; 3],
     /// The edits of version 1 and of each later one.
     versions: Vec<Edits>,
-    /// The newest version that each author deployed from a draft or an external copy.
-    copy_versions: [usize; 3],
 }
 
 impl Simulation<'_> {
@@ -76,26 +63,17 @@ impl Simulation<'_> {
         };
     }
 
-    fn may_be_ambiguous(&self, author: usize) -> bool {
-        let pulled_version = self.directories[author].read_record()["policy_checkout"]["version"].as_u64().unwrap();
-        self.models[author].may_be_ambiguous || self.copy_versions[author] as u64 > pulled_version
-    }
-
-    /// Returns false after a conflict. The author names the true base only if `pull` asks for it.
+    /// Returns false after a conflict.
     fn pull_newest(&mut self, author: usize) -> bool {
         let directory = &self.directories[author];
         let command: Arguments = &[&"pull", &"--out", &directory.path, &"--token-file", &directory.token];
-        let mut output = self.cluster.run_command(command);
-        if output.stderr.contains("is ambiguous") && self.may_be_ambiguous(author) {
-            let flag = format!("--base-version={}", self.models[author].unrecorded_version.unwrap_or(1));
-            output = self.cluster.run_command(&[command, &[&flag]].concat());
-        }
+        let output = self.cluster.run_command(command);
         let (model, newest) = (&mut self.models[author], self.versions.last().unwrap());
         if model.may_conflict(newest) && output.stderr.contains("local edits conflict") {
             return false;
         }
         output.assert_status(0);
-        *model = DirectoryModel { base: newest.clone(), local: model.merge_into(newest), ..DirectoryModel::default() };
+        *model = DirectoryModel { base: newest.clone(), local: model.merge_into(newest) };
         true
     }
 
@@ -118,54 +96,38 @@ impl Simulation<'_> {
             let reason = verdict["reason"].as_str().unwrap();
             let is_unedited = model.local == model.base && reason.contains("no edit since");
             let is_conflict = model.may_conflict(newest) && reason.contains("cannot be merged");
-            let is_ambiguous = self.may_be_ambiguous(author) && reason.contains("is ambiguous");
-            assert!(
-                is_unedited || is_conflict || is_ambiguous || (model.may_have_undone_edit && reason.contains("undid")),
-                "{verdict}"
-            );
+            assert!(is_unedited || is_conflict, "{verdict}");
             return;
         }
-        let has_link_change = LINKS.iter().any(|link| merged.contains(*link) != newest.contains(*link));
-        let (added, removed) = (&merged - newest, newest - &merged);
-        for (other, other_directory) in self.models.iter_mut().zip(&self.directories) {
-            other.may_be_ambiguous |= other_directory.path != directory.path
-                && other_directory.read_record()["policy_checkout"]["id"] == record["policy_checkout"]["id"];
-            other.may_have_undone_edit |=
-                (has_link_change && other.has_deployed) || !other.deployed_prefixes.is_disjoint(&removed);
-        }
-        let model = &mut self.models[author];
-        model.deployed_prefixes.extend(added);
-        (model.base, model.has_deployed) = (model.local.clone(), true);
-        (model.unrecorded_version, model.has_external_base) = (None, false);
+        self.models[author].base = self.models[author].local.clone();
         self.add_version(merged);
     }
 
     /// Deploys a rule for `prefix` from `source`. The pulled files have the rule afterwards if `is_copied`.
-    fn deploy_unrecorded_rule(&mut self, author: usize, prefix: &str, source: RolloutSource, is_copied: bool) {
+    fn deploy_copied_rule(&mut self, author: usize, prefix: &str, source: RolloutSource, is_copied: bool) {
         self.roll_out(author, &format!("before-{:x}", hash_text(prefix)), false);
         if !self.pull_newest(author) || self.models[author].local != self.models[author].base {
             return;
         }
-        let (directory, version) = (&self.directories[author], self.versions.len() + 1);
+        let (directory, base_flag) = (&self.directories[author], format!("--base-version={}", self.versions.len()));
         if source == RolloutSource::StaleRecord {
             directory.run_shell("cp p.mr .metaroute-base ..");
             directory.add_rule(prefix).roll_out(0, &[]);
             directory.run_shell(if is_copied { "mv ../.metaroute-base ." } else { "mv ../.metaroute-base ../p.mr ." });
         } else {
-            let copy_directory = if source == RolloutSource::Draft { "draft" } else { "../outside" };
-            directory.deploy_policy_copy(copy_directory, prefix, &[]);
-            self.copy_versions[author] = version;
+            let copy_directory = if source == RolloutSource::Subdirectory { "inside" } else { "../outside" };
+            directory.deploy_policy_copy(copy_directory, prefix, &[&base_flag]);
             if is_copied {
                 directory.run_shell(&format!("cp {copy_directory}/p.mr ."));
             }
         }
         let model = &mut self.models[author];
         let edits = &model.local | &Edits::from([prefix.to_owned()]);
-        model.may_be_ambiguous = true;
         if is_copied {
-            (model.base, model.local) = (edits.clone(), edits.clone());
-            (model.unrecorded_version, model.has_external_base) =
-                (Some(version), source == RolloutSource::ExternalCopy);
+            model.local = edits.clone();
+        }
+        if source == RolloutSource::Subdirectory {
+            model.base = edits.clone();
         }
         self.add_version(edits);
     }
@@ -173,7 +135,6 @@ impl Simulation<'_> {
     fn roll_back(&mut self) {
         let version = self.versions.len().saturating_sub(1).max(1);
         self.cluster.run_json(0, &[&"rollback", &version.to_string(), &"--inventory"]);
-        self.models.iter_mut().for_each(|model| model.may_have_undone_edit |= model.has_deployed);
         self.add_version(self.versions[version - 1].clone());
     }
 
@@ -186,13 +147,7 @@ impl Simulation<'_> {
 fn run_simulation(seed: u64) {
     let (cluster, names) = (&start_cluster(), ["ada", "bob", "cleo"]);
     let directories = names.map(|name| PulledDirectory::new(cluster, name));
-    let mut simulation = Simulation {
-        cluster,
-        directories,
-        models: Default::default(),
-        versions: vec![Edits::new()],
-        copy_versions: [0; 3],
-    };
+    let mut simulation = Simulation { cluster, directories, models: Default::default(), versions: vec![Edits::new()] };
     for step in 0..STEP_COUNT {
         let draw_index = |purpose: &str, count: usize| hash_text(&format!("{seed} {step} {purpose}")) as usize % count;
         let (author, action) = (draw_index("author", names.len()), draw_index("action", 23));
@@ -210,7 +165,6 @@ fn run_simulation(seed: u64) {
             5..7 => simulation.toggle_item(author, LINKS[draw_index("link", LINKS.len())], false),
             7..13 => simulation.roll_out(author, &format!("step-{step}"), action < 9),
             13..16 => _ = simulation.pull_newest(author),
-            16 if simulation.models[author].has_external_base => {}
             16 => {
                 let other = (author + 1) % names.len();
                 let path = simulation.directories[other].path.display();
@@ -228,9 +182,9 @@ fn run_simulation(seed: u64) {
             19 => simulation.roll_back(),
             _ => {
                 let source =
-                    [RolloutSource::Draft, RolloutSource::ExternalCopy, RolloutSource::StaleRecord][action - 20];
+                    [RolloutSource::Subdirectory, RolloutSource::ExternalCopy, RolloutSource::StaleRecord][action - 20];
                 let (prefix, outcome_index) = (format!("{}::/16", 1000 + step), draw_index("outcome", 3));
-                simulation.deploy_unrecorded_rule(author, &prefix, source, outcome_index > 0);
+                simulation.deploy_copied_rule(author, &prefix, source, outcome_index > 0);
                 if outcome_index == 2 && simulation.models[author].local.contains(&prefix) {
                     simulation.toggle_item(author, &prefix, false);
                 }

@@ -119,29 +119,12 @@ fn a_pull_keeps_modes_and_follows_no_link_out_of_its_directory() {
 }
 
 #[test]
-fn a_base_version_selects_an_earlier_rollout_of_a_draft() {
-    let cluster = start_cluster();
-    let ada = PulledDirectory::new(&cluster, "ada");
-    let deploy_draft = || ada.run_json(0, &[&"rollout", &ada.path.join("draft.mr")], &[]);
-    ada.add_rule("1::/16").run_shell("cp p.mr draft.mr");
-    deploy_draft();
-    ada.edit_file("draft.mr", "\n}", "\n  deny prefix in [2::/16]\n}");
-    deploy_draft();
-    cluster.run_json(0, &[&"rollback", &"3"]);
-    ada.edit_file("p.mr", "  deny prefix in [1::/16]\n", "");
-    assert_contains(ada.run_pull(2, &[&"--base-version=4"]), "base version 4 is no known rollout of this directory");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    assert_eq!(list_edits(&ada.path), ["2::/16"]);
-}
-
-#[test]
-fn a_pull_revives_no_entry_that_a_draft_deployed_from_a_pulled_file() {
+fn a_pull_revives_no_entry_that_another_root_file_deployed() {
     let cluster = start_cluster();
     let ada = PulledDirectory::new(&cluster, "ada");
     ada.edit_file("list.txt", "\n", "\n1::/16\n").run_shell("cp p.mr draft.mr");
     ada.run_json(0, &[&"rollout", &ada.path.join("draft.mr")], &[]);
-    assert_contains(ada.edit_file("list.txt", "1::/16\n", "").run_pull(1, &[]), "ambiguous");
-    ada.run_pull(0, &[&"--base-version=2"]);
+    ada.edit_file("list.txt", "1::/16\n", "").run_pull(0, &[]);
     assert_eq!(list_edits(&ada.path), [""; 0]);
 }
 
@@ -158,10 +141,10 @@ fn a_pull_keeps_a_file_whose_rollout_never_committed() {
     cluster.run_lifecycle("up", &[]).assert_status(0);
     cleo.edit_file("new.txt", "10.0.0.0/24", "1::/16").roll_out(0, &[]);
 
-    assert_contains(ada.edit_file("p.mr", "new.txt", "list.txt").run_pull(1, &[]), "new.txt");
-    assert_eq!(ada.read_file("new.txt"), "10.0.0.0/24\n");
-    bob.edit_file("p.mr", "new.txt", "list.txt").run_pull(0, &[]);
-    assert_eq!(bob.read_file("new.txt.orig"), "10.0.0.0/24\n");
+    for directory in [&ada, &bob] {
+        assert_contains(directory.edit_file("p.mr", "new.txt", "list.txt").run_pull(1, &[]), "new.txt");
+        assert_eq!(directory.read_file("new.txt"), "10.0.0.0/24\n");
+    }
 }
 
 #[test]
@@ -176,34 +159,6 @@ fn a_syntax_error_in_the_use_of_a_file_is_no_removal_of_it() {
 }
 
 #[test]
-fn a_pull_keeps_the_exact_reversal_of_an_edit_that_the_record_does_not_list() {
-    let cluster = start_cluster();
-    let ada = PulledDirectory::new(&cluster, "ada");
-    ada.run_shell("mkdir ../saved; cp -a p.mr .metaroute-base ../saved");
-    ada.add_rule("1::/16").roll_out(0, &[]);
-    ada.run_shell("cp -a ../saved/p.mr ../saved/.metaroute-base .");
-    assert_contains(ada.run_pull(1, &[]), "--base-version 2` if they had");
-    ada.run_pull(0, &[&"--base-version=2"]);
-    ada.roll_out(0, &[]);
-    assert_eq!(list_deployed_edits(&cluster), [""; 0]);
-}
-
-#[test]
-fn the_base_version_of_the_policy_undoes_no_earlier_draft_of_the_inventory() {
-    let cluster = start_cluster();
-    let ada = PulledDirectory::new(&cluster, "ada");
-    ada.run_shell("cp -r network inventory");
-    ada.edit_file("inventory/links.csv", "a,b,10", "a,b,99");
-    ada.run_json(0, &[&"network", &"update", &ada.path.join("inventory")], &[]);
-    ada.deploy_policy_copy("../outside", "1::/16", &[]);
-    ada.run_shell("sed s/1::/2::/ ../outside/p.mr > p.mr");
-    ada.edit_file("network/links.csv", "a,c,10", "a,c,99");
-    assert_contains(ada.run_pull(1, &[&"--base-version=3"]), "the base of the inventory is ambiguous");
-    ada.run_pull(0, &[&"--base-version=3", &"--base-version=1"]);
-    assert_eq!(list_edits(&ada.path), ["2::/16", "a,b", "a,c"]);
-}
-
-#[test]
 fn a_rollout_after_a_pull_keeps_the_new_name_of_the_root() {
     let cluster = start_cluster();
     let [ada, bob] = ["ada", "bob"].map(|name| PulledDirectory::new(&cluster, name));
@@ -213,7 +168,7 @@ fn a_rollout_after_a_pull_keeps_the_new_name_of_the_root() {
     ada.add_rule("2::/16").run_pull(0, &[]);
     ada.roll_out(0, &[]);
     assert_eq!(read_root_name(), "q.mr");
-    // A draft is no renaming, and an error names the author's file.
+    // A second root file is no renaming, and an error names the author's file.
     ada.add_rule("3::/16").run_shell("cp p.mr draft.mr");
     ada.run_json(0, &[&"rollout", &ada.path.join("draft.mr")], &[]);
     assert_eq!(read_root_name(), "q.mr");

@@ -4,7 +4,7 @@ use super::plan::Plan;
 use crate::commands::cluster::record::NETWORK_DIRECTORY;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_merge::{InventoryDiff, merge_inventories};
+use metaroute_merge::{InventoryDiff, MergeVersions, merge_inventories};
 use metaroute_network::NetworkFiles;
 
 impl Plan {
@@ -34,7 +34,8 @@ impl Plan {
             );
             return Ok(());
         };
-        let merge = merge_inventories(&base.parse()?, &local, &target.parse()?);
+        let merge =
+            merge_inventories(MergeVersions { base: &base.parse()?, local: &local, deployed: &target.parse()? });
         self.conflicts.extend(merge.conflicts);
         let canonical = local.to_files();
         for (name, _) in

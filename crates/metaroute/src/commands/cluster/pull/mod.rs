@@ -5,20 +5,15 @@ mod plan;
 mod policy;
 
 use super::ClusterArguments;
-use super::checkout::{Part, lock_directory};
+use super::checkout::lock_directory;
 use super::record::{BaseRecord, NETWORK_DIRECTORY, RECORD_FORMAT, hash_inventory};
 use crate::output::{ExitStatus, Output, StatusError, replace_controls};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_api::{Checkout, CheckoutSubmission, ErrorKind, PullRequest, VersionFiles, generate_request_id};
-use metaroute_merge::find_common_addition;
-use metaroute_policy::Sources;
+use metaroute_api::{Checkout, ErrorKind, PullRequest, VersionFiles};
 use plan::{Plan, complete_writes};
 use serde::Serialize;
-use std::{collections::BTreeMap, fs, path::PathBuf};
-
-/// How many submissions a pull keeps in the record, whose requests have not reached the leader.
-const MAX_UNCOMMITTED_SUBMISSION_COUNT: usize = 64;
+use std::{fs, path::PathBuf};
 
 #[derive(clap::Args)]
 #[command(disable_version_flag = true)]
@@ -32,10 +27,6 @@ pub(crate) struct Arguments {
     /// Where a local edit conflicts with the version, keep the local edit instead of stopping
     #[arg(long)]
     keep_local: bool,
-    /// If the base of the directory is ambiguous, the newest version whose edit the files had; repeat it if the policy and
-    /// the inventory differ in that
-    #[arg(long = "base-version", value_name = "N")]
-    base_versions: Vec<u64>,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
@@ -48,6 +39,8 @@ struct Report {
     network: Option<PathBuf>,
     changed_files: Vec<PathBuf>,
     backup_files: Vec<PathBuf>,
+    /// With `--keep-local`: how the effects of the two edits that the files now have conflict.
+    conflict: Option<String>,
 }
 
 impl Arguments {
@@ -79,7 +72,6 @@ impl Arguments {
             version: self.selected_version,
             policy_checkout: record.map(|record| record.policy_checkout.clone()),
             network_checkout: record.and_then(|record| record.network_checkout.clone()),
-            base_version: self.base_versions.iter().copied().max(),
         };
         let files = self.cluster.connect("Pull")?.pull_version(&request).map_err(|mut error| {
             if error.kind == ErrorKind::BadInput && record.is_some() && self.selected_version.is_none() {
@@ -107,150 +99,80 @@ impl Arguments {
         let (old_record, policy) = (old_record.as_ref(), files.policy.select_used_files());
         let root = old_record
             .map_or_else(|| policy::choose_root(&policy), |record| policy::find_root(&self.out, record, &policy));
-        let policy_checkout = old_record.map(|record| &record.policy_checkout);
         let network_checkout = old_record.and_then(|record| record.network_checkout.as_ref());
         // A file that the policy has stopped using stays in the record for as long as it exists.
         let mut file_hashes = old_record.map(|record| record.file_hashes.clone()).unwrap_or_default();
         file_hashes.retain(|name, _| self.out.join(&root).with_file_name(name).exists());
 
-        let is_rewritten = |part| old_record.is_some_and(|record| record.is_rewritten(&self.out, part));
-        let bases = (files.base_policy.as_ref(), &files.other_base_policies);
-        let mut plan = self.plan_part(
-            "policy",
-            policy_checkout,
-            bases,
-            &policy,
-            is_rewritten(Part::Policy),
-            |plan, base, target| plan.add_policy(&root, base, target, &file_hashes),
-        )?;
+        let mut plan = Plan::new(&self.out)?;
+        plan.add_policy(&root, files.base_policy.as_ref(), &policy, files.network.as_ref(), &file_hashes)?;
         if let Some(network) = &files.network {
-            let bases = (files.base_network.as_ref(), &files.other_base_networks);
-            let network_plan = self.plan_part(
-                "inventory",
-                network_checkout,
-                bases,
-                network,
-                is_rewritten(Part::Inventory),
-                Plan::add_inventory,
-            )?;
-            plan.add_plan(network_plan)?;
+            plan.add_inventory(files.base_network.as_ref(), network)?;
         }
-        if !plan.unresolved_conflicts.is_empty() {
-            let conflicts = if self.keep_local { &plan.unresolved_conflicts } else { &plan.conflicts };
-            let message = format!(
-                "local edits conflict with version {}, so nothing was written:\n{}\n\
-                 Undo these edits, and repeat them after `pull`. --keep-local would lose one of them, or other deployed edits.",
-                files.version,
-                conflicts.iter().join("\n")
-            );
-            return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
-        }
-        if !plan.conflicts.is_empty() && !self.keep_local {
-            let message = format!(
-                "local edits conflict with version {}, so nothing was written:\n{}\n\
-                 Undo these edits, or pass --keep-local to keep them in place of the deployed ones.",
-                files.version,
-                plan.conflicts.iter().join("\n")
-            );
-            return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
-        }
-        // A later base version answers only whether the files had the edit of a draft.
-        if let Some((checkout, [local, merged])) = policy_checkout.zip(plan.replaced_policy.as_ref())
-            && self.base_versions.iter().all(|version| *version > checkout.version)
-            && files.version > checkout.version
-        {
-            let bases = files.base_policy.iter().chain(files.other_base_policies.values());
-            let bases = bases.map(Sources::normalize_paths).collect_vec();
-            if let Some(addition) = find_common_addition(&bases, [local, &policy.normalize_paths(), merged]) {
-                let message = checkout.describe_possible_copy(&addition) + &self.format_base_version_hint();
-                return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
+        let conflicts = plan
+            .conflicts
+            .iter()
+            .map(ToString::to_string)
+            .chain(plan.semantic_conflict.iter().map(ToString::to_string));
+        let (conflicts, advice) = match (plan.unresolved_conflicts.is_empty(), self.keep_local) {
+            (false, _) => (
+                plan.unresolved_conflicts
+                    .iter()
+                    .cloned()
+                    .chain(conflicts.filter(|_| !self.keep_local))
+                    .unique()
+                    .join("\n"),
+                "and repeat them after `pull`. --keep-local would lose one of them, or other deployed edits",
+            ),
+            (true, true) => (String::new(), ""),
+            (true, false) if plan.semantic_conflict.is_some() => (
+                conflicts.format("\n").to_string(),
+                "or pass --keep-local to write both edits, and then correct the result",
+            ),
+            (true, false) => {
+                (conflicts.format("\n").to_string(), "or pass --keep-local to keep them in place of the deployed ones")
             }
+        };
+        if !conflicts.is_empty() {
+            let version = files.version;
+            let message = format!(
+                "local edits conflict with version {version}, so nothing was written:\n{conflicts}\nUndo these edits, {advice}."
+            );
+            return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
         }
         let backup_files = plan.write_backups()?;
         file_hashes.extend(plan.file_hashes);
-        let new_network_checkout =
-            files.network_hash.as_ref().map(|hash| create_checkout(network_checkout, files, hash));
+        let create_checkout = |hash: &String| Checkout {
+            version: files.version,
+            content_hash: Some(hash.clone()),
+            submissions: Vec::new(),
+        };
         let mut record = BaseRecord {
             format: RECORD_FORMAT,
             cluster_id,
             policy: root,
-            policy_checkout: create_checkout(policy_checkout, files, &files.policy_hash),
-            network_checkout: new_network_checkout.or(network_checkout.cloned()),
+            policy_checkout: create_checkout(&files.policy_hash),
+            network_checkout: files.network_hash.as_ref().map(create_checkout).or(network_checkout.cloned()),
             network_hash: files
                 .network
                 .as_ref()
                 .map(hash_inventory)
                 .or(old_record.and_then(|record| record.network_hash)),
             file_hashes,
-            metadata_hashes: [None; 2],
             last_submission_id: old_record.and_then(|record| record.last_submission_id.clone()),
             pending_writes: plan.writes,
         };
         // The pull takes effect here. After an interruption, the next one writes the remaining files.
         record.write(&self.out)?;
         let written_files = complete_writes(&self.out, &mut record)?;
-        let network_hash = files.network.as_ref().map(|_| record.hash_metadata(&self.out, Part::Inventory));
-        record.metadata_hashes = [Some(record.hash_metadata(&self.out, Part::Policy)), network_hash];
-        record.write(&self.out)?;
         Ok(Report {
             version: files.version,
             policy: self.out.join(record.policy),
             network: files.network.as_ref().map(|_| self.out.join(NETWORK_DIRECTORY)),
             changed_files: resumed_files.into_iter().flatten().chain(written_files).sorted().dedup().collect(),
             backup_files,
+            conflict: plan.semantic_conflict.map(|conflict| conflict.to_string()),
         })
-    }
-
-    /// Plans the update of the policy or the inventory to `target`. Fails if `other_bases` make the result ambiguous.
-    fn plan_part<T>(
-        &self,
-        part_name: &str,
-        checkout: Option<&Checkout>,
-        (base, other_bases): (Option<&T>, &BTreeMap<u64, T>),
-        target: &T,
-        is_rewritten: bool,
-        add_part: impl Fn(&mut Plan, Option<&T>, &T) -> anyhow::Result<()>,
-    ) -> anyhow::Result<Plan> {
-        let create_plan = |base, target| {
-            let mut plan = Plan::new(&self.out)?;
-            add_part(&mut plan, base, target).map(|()| plan)
-        };
-        let Some((checkout, recorded_base)) = checkout.zip(base) else { return create_plan(base, target) };
-        // Files that equal their base and were not written since have had no other edit. Otherwise they may have undone one.
-        let is_unedited = |plan: Plan| plan.writes.is_empty() && plan.conflicts.is_empty();
-        if other_bases.is_empty() || (!is_rewritten && create_plan(None, recorded_base).is_ok_and(is_unedited)) {
-            return create_plan(base, target);
-        }
-        if let Some((_, other)) = other_bases.iter().rfind(|(version, _)| self.base_versions.contains(version)) {
-            return create_plan(Some(other), target);
-        }
-        let plan = create_plan(base, target)?;
-        // A base version of the other part rules out only later rollouts.
-        for (version, other) in other_bases.range(..=self.base_versions.iter().copied().min().unwrap_or(u64::MAX)) {
-            if create_plan(Some(other), target)?.writes != plan.writes {
-                let message = checkout.describe_ambiguous_base(part_name, *version) + &self.format_base_version_hint();
-                return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
-            }
-        }
-        Ok(plan)
-    }
-
-    fn format_base_version_hint(&self) -> String {
-        self.base_versions.iter().map(|version| format!(" Also pass `--base-version {version}` again.")).join("")
-    }
-}
-
-/// Returns the successor of `old_checkout` for the part of `files` that has `content_hash`.
-fn create_checkout(old_checkout: Option<&Checkout>, files: &VersionFiles, content_hash: &str) -> Checkout {
-    let submissions = (old_checkout.into_iter().flat_map(|checkout| &checkout.submissions))
-        .filter(|submission| files.uncommitted_submission_ids.contains(&submission.id))
-        .map(|submission| CheckoutSubmission { ambiguous_source: Some(submission.id.clone()), ..submission.clone() });
-    Checkout {
-        version: files.version,
-        id: generate_request_id(),
-        pull_id: None,
-        content_hash: Some(content_hash.to_owned()),
-        submissions: submissions.tail(MAX_UNCOMMITTED_SUBMISSION_COUNT).collect(),
     }
 }
 
@@ -259,12 +181,14 @@ impl Report {
         let network =
             self.network.as_ref().map_or("not stored for this version".to_owned(), |path| path.display().to_string());
         let backups = self.backup_files.iter().map(|path| format!("Your file before the merge: {}\n", path.display()));
+        let conflict =
+            self.conflict.iter().map(|conflict| format!("Correct this conflict before a rollout:\n{conflict}\n"));
         format!(
             "Pulled version {}; files changed: {}.\nPolicy:    {}\nInventory: {network}\n{}",
             self.version,
             self.changed_files.len(),
             self.policy.display(),
-            backups.format("")
+            backups.chain(conflict).format("")
         )
     }
 }

@@ -3,9 +3,8 @@
 use crate::commands::cluster::record::{BaseRecord, PendingWrite, replace_file};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_merge::Conflict;
+use metaroute_merge::{Conflict, SemanticConflict};
 use metaroute_network::hash_text;
-use metaroute_policy::Sources;
 use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -26,9 +25,9 @@ pub(super) struct Plan {
     pub(super) backups: Vec<PathBuf>,
     pub(super) conflicts: Vec<Conflict>,
     /// The conflicts of the policy that `--keep-local` cannot resolve.
-    pub(super) unresolved_conflicts: Vec<Conflict>,
-    /// The local policy and the merged one, if they differ.
-    pub(super) replaced_policy: Option<[Sources; 2]>,
+    pub(super) unresolved_conflicts: Vec<String>,
+    /// The texts of the policies merge, but not their effects.
+    pub(super) semantic_conflict: Option<Box<SemanticConflict>>,
 }
 
 /// As [`fs::canonicalize`], for a `path` whose last components may not exist. A dangling symbolic link is an error.
@@ -83,26 +82,13 @@ impl Plan {
     /// Returns the canonical form of `path`. Fails if it is also the path of a file that must not have `text`.
     pub(super) fn reserve_path(&mut self, path: &Path, text: &str) -> anyhow::Result<PathBuf> {
         let path = resolve_links(path).with_context(|| format!("cannot resolve {}", path.display()))?;
-        self.reserve_canonical_path(&path, hash_text(text)).map(|()| path)
-    }
-
-    fn reserve_canonical_path(&mut self, path: &Path, hash: u64) -> anyhow::Result<()> {
+        let hash = hash_text(text);
         ensure!(
-            *self.reserved_paths.entry(path.to_owned()).or_insert(hash) == hash,
+            *self.reserved_paths.entry(path.clone()).or_insert(hash) == hash,
             "two different files of the version would both be {}; try a new directory, or read them with `history VERSION`",
             path.display()
         );
-        Ok(())
-    }
-
-    /// Adds the plan for another part of the same directory.
-    pub(super) fn add_plan(&mut self, other: Self) -> anyhow::Result<()> {
-        other.reserved_paths.iter().try_for_each(|(path, hash)| self.reserve_canonical_path(path, *hash))?;
-        self.writes.extend(other.writes);
-        self.file_hashes.extend(other.file_hashes);
-        self.backups.extend(other.backups);
-        self.conflicts.extend(other.conflicts);
-        Ok(())
+        Ok(path)
     }
 
     /// Returns the paths of the backups.

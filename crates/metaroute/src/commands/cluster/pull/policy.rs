@@ -5,9 +5,12 @@ use crate::commands::cluster::record::BaseRecord;
 use crate::output::{ExitStatus, StatusError};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_merge::{Conflict, Excerpt, find_invalid_file, has_changed_files, merge_with_local_precedence};
-use metaroute_network::hash_text;
-use metaroute_policy::{SourceText, Sources, read_source_file};
+use metaroute_merge::{
+    CheckError, Conflict, Excerpt, MergeVersions, check_local_edit, check_merge, find_invalid_file,
+    merge_with_local_precedence,
+};
+use metaroute_network::{NetworkFiles, hash_text};
+use metaroute_policy::{SourceText, Sources, compile, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Component, Path, PathBuf};
@@ -100,20 +103,33 @@ impl Plan {
         root: &Path,
         base: Option<&Sources>,
         target: &Sources,
+        target_network: Option<&NetworkFiles>,
         file_hashes: &BTreeMap<String, u64>,
     ) -> anyhow::Result<()> {
         let (base, target) = (base.map(Sources::select_used_files).unwrap_or_default(), target.normalize_paths());
         let local = load_local_policy(&self.directory.join(root), &base)?;
-        let (merge, unresolved_conflicts) = merge_with_local_precedence(&base, &local, &target);
-        self.unresolved_conflicts = unresolved_conflicts;
+        let versions = MergeVersions { base: &base, local: &local, deployed: &*target };
+        let (merge, unresolved_conflicts) = merge_with_local_precedence(versions);
+        self.unresolved_conflicts = unresolved_conflicts.iter().map(ToString::to_string).collect();
         if let Some(file) = find_invalid_file(&local, &merge.conflicts) {
             let message = format!(
                 "{file} has a syntax error and cannot be merged, so nothing was written: fix it, then run `pull` again"
             );
             return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
         }
+        // Files that do not compile cannot be checked.
+        if versions.has_two_edits()
+            && let Ok(merged) = compile(&merge.result)
+        {
+            let network = target_network.and_then(|files| files.parse().ok());
+            if let Err(CheckError::Conflict(conflict)) = check_merge(versions, &merged, network.as_ref()) {
+                if let Err(CheckError::Conflict(loss)) = check_local_edit(versions, &merged, network.as_ref()) {
+                    self.unresolved_conflicts.push(loss.to_string());
+                }
+                self.semantic_conflict = merge.conflicts.is_empty().then_some(conflict);
+            }
+        }
         self.conflicts.extend(merge.conflicts);
-        self.replaced_policy = has_changed_files(&local, &merge.result).then(|| [local.clone(), merge.result.clone()]);
         let mut kept_paths = BTreeSet::new();
         for (name, text) in &merge.result.files {
             let is_unchanged = local.files.get(name) == Some(text);
@@ -178,7 +194,7 @@ mod tests {
             let policy = Sources::new("a.mr", ["a.mr", name].map(|name| (name.to_owned(), String::new())).into());
             let directory = tempfile::tempdir().unwrap();
             let mut plan = Plan::new(directory.path()).unwrap();
-            plan.add_policy(&choose_root(&policy), None, &policy, &BTreeMap::new()).ok()?;
+            plan.add_policy(&choose_root(&policy), None, &policy, None, &BTreeMap::new()).ok()?;
             Some(Vec::from_iter(plan.writes.keys().map(|path| path.display().to_string())))
         };
         assert_eq!(plan_files("../library/b.mr").unwrap(), ["library/b.mr", "policy/a.mr"]);

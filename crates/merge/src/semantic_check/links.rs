@@ -1,0 +1,80 @@
+//! Which combinations of attributes the links of a network have.
+
+use super::assumptions::Assumptions;
+use super::solver::{Budget, BudgetExceeded};
+use super::version::{Variable, Version, compute_symbol_key};
+use foldhash::HashMap;
+use itertools::Itertools;
+use metaroute_network::{ArcId, Bindings, Network};
+use metaroute_policy::{ABSENT, Operand, Value};
+use std::cell::OnceCell;
+
+/// Reads the network only on first use, which most checks never reach.
+pub(super) struct Links<'a> {
+    network: Option<&'a Network>,
+    version: &'a Version,
+    /// Has the declared values of each attribute.
+    declarations: Assumptions<'a>,
+    bindings: OnceCell<Option<Bindings>>,
+    columns: HashMap<Variable, (Operand, OnceCell<Column>)>,
+}
+
+struct Column {
+    /// By arc.
+    values: Vec<Value>,
+    sorted: Vec<(Value, ArcId)>,
+}
+
+impl<'a> Links<'a> {
+    pub(super) fn new(network: Option<&'a Network>, version: &'a Version, declarations: Assumptions<'a>) -> Self {
+        let operands = version
+            .list_operands()
+            .map(|(operand, _)| operand)
+            .filter(|operand| !matches!(operand, Operand::Origin(_)));
+        let columns = operands.map(|operand| (version.get_variable(operand), (operand, OnceCell::new()))).collect();
+        Self { network, version, declarations, bindings: OnceCell::new(), columns }
+    }
+
+    /// Whether one link has the values that `assumptions` allow. An attribute for which no link has such a value does not
+    /// count, so that the rules for a future link are compared too.
+    pub(super) fn has_link(&self, assumptions: &Assumptions, budget: &mut Budget) -> Result<bool, BudgetExceeded> {
+        let is_restricted = |variable| !self.declarations.domains[variable].is_subset(&assumptions.domains[variable]);
+        let restricted = self.columns.iter().filter(|(variable, _)| is_restricted(variable)).collect_vec();
+        let Some(network) = self.network.filter(|_| restricted.len() > 1) else { return Ok(true) };
+        let Some(bindings) = self.bindings.get_or_init(|| network.bind(&self.version.program).ok()) else {
+            return Ok(true);
+        };
+        let tests = restricted.into_iter().filter_map(|(variable, (operand, column))| {
+            let column = column.get_or_init(|| self.read_column(network, bindings, *operand));
+            let domain = &assumptions.domains[variable];
+            let arcs = Vec::from_iter(domain.ranges().iter().map(|&(first, last)| {
+                &column.sorted[column.sorted.partition_point(|pair| pair.0 < first)
+                    ..column.sorted.partition_point(|pair| pair.0 <= last)]
+            }));
+            let arc_count: usize = arcs.iter().map(|arcs| arcs.len()).sum();
+            (arc_count > 0).then_some((arc_count, arcs, column, domain))
+        });
+        let tests = tests.sorted_by_key(|test| test.0).collect_vec();
+        let Some((arc_count, arcs, ..)) = tests.first() else { return Ok(true) };
+        let index = arcs.iter().copied().flatten().position(|&(_, arc)| {
+            tests[1..].iter().all(|(_, _, column, domain)| domain.contains(column.values[arc as usize]))
+        });
+        budget.count_visits(index.unwrap_or(*arc_count))?;
+        Ok(index.is_some())
+    }
+
+    fn read_column(&self, network: &Network, bindings: &Bindings, operand: Operand) -> Column {
+        let is_symbol = self.version.has_symbols(operand);
+        let read_value = |arc| {
+            let value = match operand {
+                Operand::Router(id) => bindings.get_router_value(id, network.get_receiver(arc)),
+                Operand::Neighbor(id) => bindings.get_router_value(id, network.get_sender(arc)),
+                Operand::Link(id) => bindings.get_link_value(id, arc),
+                Operand::Origin(_) | Operand::Constant(_) => unreachable!("{operand:?} is no attribute of a link"),
+            };
+            if is_symbol && value != ABSENT { compute_symbol_key(&bindings.symbols()[value as usize]) } else { value }
+        };
+        let values = (0..network.arc_count() as ArcId).map(read_value).collect_vec();
+        Column { sorted: values.iter().copied().zip(0..).sorted_unstable().collect(), values }
+    }
+}

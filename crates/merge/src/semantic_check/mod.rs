@@ -1,0 +1,227 @@
+//! Checks a merge on the compiled policies: it must treat every route as both edits imply.
+//!
+//! An *input* is a link or an origination, a prefix and a route. For each input, a version runs some operations on each
+//! component, and some rules prohibit it. The merge must have what either side added to those, and lack what either removed.
+//!
+//! A search divides the inputs by the conditions of the rules in which the versions differ. It ends wherever one side equals
+//! the base and the merge equals the other side, so its cost follows the smaller edit. Each approximation adds inputs, and
+//! so can only add conflicts.
+
+mod assumptions;
+mod comparison;
+mod formula;
+mod intervals;
+mod links;
+mod prefixes;
+mod report;
+mod solver;
+mod step;
+mod version;
+
+use crate::conflict::{MERGED, merge_value};
+use crate::{MergeVersions, has_changed_files};
+use assumptions::Assumptions;
+use comparison::{Comparison, Progress};
+use intervals::Intervals;
+use itertools::Itertools;
+use links::Links;
+use metaroute_network::Network;
+use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
+use metaroute_policy::{Action, Component, Diagnostics, Policy, Sources, compile, compile_uncached, time_stage};
+use quick_cache::sync::Cache;
+pub use report::SemanticConflict;
+use report::Violation;
+use solver::{BudgetExceeded, Solver};
+use std::sync::{Arc, LazyLock};
+use step::Converter;
+use version::{Projection, Version};
+
+/// The bases and deployed versions of recent checks, which the edits of a burst share.
+static RECENT_POLICIES: LazyLock<Cache<Fingerprint, Arc<Version>>> = LazyLock::new(|| Cache::new(4));
+
+/// Why a merge is not known to be right.
+#[derive(Debug)]
+pub enum CheckError {
+    Conflict(Box<SemanticConflict>),
+    /// The local policy does not compile.
+    InvalidLocal(Diagnostics),
+    /// The base or the deployed policy does not compile.
+    InvalidVersion(Diagnostics),
+}
+
+/// Fails unless `merged` behaves as both edits of `versions` imply. `network` excludes the combinations of attributes that
+/// none of its links has.
+pub fn check_merge(
+    versions: MergeVersions<&Sources>,
+    merged: &Policy,
+    network: Option<&Network>,
+) -> Result<(), CheckError> {
+    check_inputs(versions, merged, network, Scope::AllInputs)
+}
+
+/// As [`check_merge`], but only for the routes that the deployed version treats as the base does.
+pub fn check_local_edit(
+    versions: MergeVersions<&Sources>,
+    merged: &Policy,
+    network: Option<&Network>,
+) -> Result<(), CheckError> {
+    check_inputs(versions, merged, network, Scope::LocalEdit)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Scope {
+    AllInputs,
+    LocalEdit,
+}
+
+fn check_inputs(
+    versions: MergeVersions<&Sources>,
+    merged: &Policy,
+    network: Option<&Network>,
+    scope: Scope,
+) -> Result<(), CheckError> {
+    if !versions.has_two_edits() {
+        return Ok(());
+    }
+    let load_shared = |sources: &Sources, compile: fn(&Sources) -> Result<Policy, Diagnostics>| {
+        let key = compute_fingerprint(&(&sources.root, &sources.files));
+        RECENT_POLICIES
+            .get_or_insert_with(&key, || compile(sources).map(|policy| Version::new(policy).into()))
+            .map_err(CheckError::InvalidVersion)
+    };
+    let (base, local, deployed) = time_stage("leader: compile the merged versions", || {
+        let (deployed, base) =
+            (load_shared(versions.deployed, compile)?, load_shared(versions.base, compile_uncached)?);
+        let local = compile_uncached(versions.local).map_err(CheckError::InvalidLocal)?;
+        Ok((base, local, deployed))
+    })?;
+    time_stage("leader: check the merge", || {
+        let versions = [&*base, &Version::new(local), &*deployed, &Version::new(merged.clone())];
+        let violation = find_violation(versions, network, scope).unwrap_or(Some(Violation::TooComplex));
+        violation.map_or(Ok(()), |violation| Err(CheckError::Conflict(violation.to_conflict(versions).into())))
+    })
+}
+
+impl MergeVersions<&Sources> {
+    /// Whether all three differ. Otherwise the merge is one of the sides, and needs no check.
+    pub fn has_two_edits(self) -> bool {
+        [self.base, self.local, self.deployed]
+            .into_iter()
+            .tuple_combinations()
+            .all(|(old, new)| has_changed_files(old, new))
+    }
+}
+
+fn find_violation<'a>(
+    versions: [&'a Version; 4],
+    network: Option<&'a Network>,
+    scope: Scope,
+) -> Result<Option<Violation<'a>>, BudgetExceeded> {
+    // A generated component follows from the others.
+    let [base, local, deployed, merged] = versions.map(|version| {
+        let declared = version.program.components.iter().filter(|component| !component.is_generated);
+        declared.map(|component| &*component.name).collect_vec()
+    });
+    let names = [&base, &local, &deployed, &merged].into_iter().flatten().copied().unique().collect_vec();
+    if merge_value([base, local, deployed]) != Some(merged) {
+        return Ok(Some(Violation::Components));
+    }
+    let find_components =
+        |name| versions.map(|version| version.program.components.iter().find(|component| component.name == name));
+    for &name in &names {
+        let components = find_components(name);
+        let [base, local, deployed, merged] =
+            std::array::from_fn(|index| components[index].map(|component| versions[index].hash_order(component)));
+        // Both sides can change the costs of different tags.
+        if merge_value([base, local, deployed]).map_or(merged.is_none(), |expected| merged != expected) {
+            return Ok(Some(Violation::Components));
+        }
+    }
+
+    let declarations = assume_declarations(versions);
+    let links = Links::new(network, versions[MERGED], declarations.clone());
+    let mut solver = Solver { budget: Default::default(), prefixes: Default::default(), links };
+    for is_extension in [true, false] {
+        let get_action = |component: &'a Component| -> &'a Action {
+            if is_extension { &component.extend } else { &component.originate }
+        };
+        let convert = |version, projection, component: &'a Component| {
+            Converter { version, projection, has_symbols: component.kind.has_symbols() }
+                .convert_action(get_action(component))
+        };
+        let prohibitions = versions.map(|version| {
+            let projection = Projection::Prohibitions;
+            let denials = is_extension.then(|| Converter { version, projection, has_symbols: false }.convert_denials());
+            version
+                .program
+                .components
+                .iter()
+                .map(|component| convert(version, projection, component))
+                .chain(denials)
+                .collect()
+        });
+        let operations = names.iter().map(|&name| {
+            let components = find_components(name);
+            let actions = std::array::from_fn(|index| {
+                Vec::from_iter(
+                    components[index].map(|component| convert(versions[index], Projection::Operations, component)),
+                )
+            });
+            (Some(name), Comparison::new(Projection::Operations, actions))
+        });
+        for (component, comparison) in
+            [(None, Comparison::new(Projection::Prohibitions, prohibitions))].into_iter().chain(operations)
+        {
+            let mut pending = vec![(declarations.clone(), comparison)];
+            while let Some((assumptions, mut comparison)) = pending.pop() {
+                match comparison.simplify(&assumptions, &mut solver.budget)? {
+                    Progress::Correct => {}
+                    Progress::Incorrect if scope == Scope::LocalEdit && comparison.has_deployed_edit() => {}
+                    Progress::Incorrect => {
+                        if let Some(input) = solver.find_input(assumptions, is_extension)? {
+                            return Ok(Some(Violation::Route {
+                                component,
+                                input: input.into(),
+                                steps: comparison.steps,
+                            }));
+                        }
+                    }
+                    Progress::Undecided => {
+                        // Most searches end sooner than the network could be read.
+                        if is_extension
+                            && solver.budget.is_long_search()
+                            && !solver.links.has_link(&assumptions, &mut solver.budget)?
+                        {
+                            continue;
+                        }
+                        solver.budget.count_visits(assumptions.count_entries())?;
+                        if let Some(independent) = comparison.split_independent_steps(&mut solver.budget)? {
+                            pending.extend([(assumptions.clone(), comparison), (assumptions, independent)]);
+                            continue;
+                        }
+                        let condition = comparison.select_condition(&assumptions);
+                        let subsets = [false, true]
+                            .into_iter()
+                            .filter_map(|value| assumptions.clone().with_value(&condition, value));
+                        pending.extend(subsets.map(|subset| (subset, comparison.clone())));
+                    }
+                }
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Allows each value of an attribute that some version declares.
+fn assume_declarations<'a>(versions: [&Version; 4]) -> Assumptions<'a> {
+    let domains = versions.iter().flat_map(|version| {
+        version.list_operands().map(|(operand, _)| (version.get_variable(operand), version.compute_domain(operand)))
+    });
+    let mut assumptions = Assumptions::default();
+    for (variable, domains) in domains.into_group_map() {
+        assumptions
+            .domains
+            .insert(variable, Intervals::from_iter(domains.iter().flat_map(Intervals::ranges).copied()).into());
+    }
+    assumptions
+}
