@@ -20,8 +20,8 @@ pub(crate) const NO_GATE: GateIndex = GateIndex::MAX;
 const PREFETCH_DISTANCE: usize = 6;
 /// The row of a receiver within this many nodes of the sender is in the cache during a pass over the nodes.
 pub(crate) const NEAR_NODE_COUNT: NodeIndex = 160;
-/// Narrow rows are prefetched only if over one edge in this many leads further.
-const MIN_DISTANT_FRACTION: usize = 2;
+/// With narrow rows, hints are used only if over one edge in this many has a gate or leads further.
+const MIN_HINT_FRACTION: usize = 2;
 /// In instructions.
 const MAX_PREFETCHED_CODE_LENGTH: usize = 128;
 
@@ -47,8 +47,8 @@ pub(crate) struct Gates {
     hints: Arc<[EdgeHint]>,
     /// By node and [`Reach`]: a filter that passes every route that the gate of any edge passes.
     part_gates: Arc<[Option<Instruction>]>,
-    /// Whether many edges lead to a node that is not near their sender.
-    pub(crate) has_distant_edges: bool,
+    /// Whether many edges have a gate, or lead to a node that is not near their sender.
+    pub(crate) has_many_hints: bool,
     /// Whether an edge without steps has an operand that is a lower bound.
     pub(crate) has_plain_bound: bool,
 }
@@ -57,7 +57,7 @@ impl Gates {
     pub(crate) fn new(model: &Model, (outgoing, node_count): (&Adjacency, usize), indexes: Arc<[GateIndex]>) -> Self {
         let (code, mut hints) = (&model.extensions.code, vec![EdgeHint::None; outgoing.edges.len()]);
         let (mut part_gates, mut queues) = (Vec::with_capacity(2 * node_count), [VecDeque::new(), VecDeque::new()]);
-        let mut distant_count = 0;
+        let mut hint_count = 0;
         for (node, reach) in (0..node_count as NodeIndex).flat_map(|node| Reach::ALL.map(|reach| (node, reach))) {
             let (queue, mut part_gate) = (&mut queues[reach as usize], None);
             for index in outgoing.get_part(node, reach) {
@@ -65,7 +65,7 @@ impl Gates {
                 let gate = find_arc_gate(model, &indexes, outgoing.arcs[index]);
                 part_gate = Some(part_gate.map_or(gate, |other| merge_gates(gate, other)));
                 let is_distant = edge.node.abs_diff(node) > NEAR_NODE_COUNT;
-                distant_count += usize::from(is_distant);
+                hint_count += usize::from(is_distant || gate.is_some());
                 if let Some(gate) = gate {
                     hints[index] = EdgeHint::Gate(gate);
                 } else if edge.extension != Extensions::ADDITIVE || is_distant {
@@ -83,8 +83,8 @@ impl Gates {
             part_gates.push(part_gate.flatten());
         }
         let has_plain_bound = outgoing.arcs.iter().any(|&arc| is_plain_bound(model, arc));
-        let has_distant_edges = distant_count * MIN_DISTANT_FRACTION > hints.len();
-        Self { indexes, hints: hints.into(), part_gates: part_gates.into(), has_distant_edges, has_plain_bound }
+        let has_many_hints = hint_count * MIN_HINT_FRACTION > hints.len();
+        Self { indexes, hints: hints.into(), part_gates: part_gates.into(), has_many_hints, has_plain_bound }
     }
 
     /// Updates edge `index` of `node`, whose arc has another extension or other operands in `model`.

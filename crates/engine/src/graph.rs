@@ -246,6 +246,11 @@ impl Graph {
         self.properties[node as usize].is_hosted
     }
 
+    /// Returns the number of nodes in the levels of the schedule.
+    pub(crate) fn count_level_nodes(&self) -> usize {
+        self.groups.iter().rev().skip(1).take(self.roles.level_count).map(Range::len).sum()
+    }
+
     pub(crate) fn get_reach(&self, sender: NodeIndex, receiver: NodeIndex) -> Reach {
         find_reach(self.roles, &self.properties, [sender, receiver])
     }

@@ -26,6 +26,8 @@ const MAX_LOSS_FRACTION: usize = 32;
 const MIN_FRESH_COST: usize = 4096;
 /// The budget of the repair of an exception is the number of arcs divided by this.
 const EXCEPTION_BUDGET_DIVISOR: usize = 32;
+/// Classes are ordered by their reach only if at least one router in this many is in a level of the schedule.
+const MIN_LEVEL_FRACTION: usize = 8;
 /// The most route buffers that are kept between runs. Their page faults would take longer than a small repair.
 const MAX_SPARE_BUFFER_COUNT: usize = 2;
 
@@ -120,7 +122,9 @@ impl<'a> ParallelRun<'a> {
 
     /// Moves the classes that reach few routers to the end, because a router pays for all lanes if one has a route.
     fn order_by_reach(&self, class_ids: &[ClassId]) -> Vec<ClassId> {
-        if class_ids.len() <= 2 * LANE_COUNT {
+        if class_ids.len() <= 2 * LANE_COUNT
+            || self.graph.count_level_nodes() * MIN_LEVEL_FRACTION < self.graph.routers.len()
+        {
             return class_ids.to_vec();
         }
         let is_wide = self.run_blocks(class_ids, |block, _, class_ids| {

@@ -56,8 +56,10 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     /// Returns those of `lanes` of `source` that pass the gate of outgoing edge `index`.
     #[inline(always)]
     pub(super) fn apply_gate(self, index: usize, source: &[Word], lanes: LaneMask) -> LaneMask {
-        let EdgeHint::Gate(gate) = self.graph.gates.get_hint(index) else { return lanes };
-        self.create_interpreter(source).run_filter(gate, lanes)
+        match self.uses_hints.then(|| self.graph.gates.get_hint(index)) {
+            Some(EdgeHint::Gate(gate)) => self.create_interpreter(source).run_filter(gate, lanes),
+            _ => lanes,
+        }
     }
 
     /// Returns those of `lanes` of the routes `source` of `node` that may pass the gate of an edge with `reach`.
@@ -68,8 +70,10 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         source: &[Word],
         lanes: LaneMask,
     ) -> LaneMask {
-        let Some(gate) = self.graph.gates.get_part_gate(node, reach) else { return lanes };
-        self.create_interpreter(source).run_filter(gate, lanes)
+        match self.uses_hints.then(|| self.graph.gates.get_part_gate(node, reach)) {
+            Some(Some(gate)) => self.create_interpreter(source).run_filter(gate, lanes),
+            _ => lanes,
+        }
     }
 
     /// Visits the offers over a *run*: the first of the outgoing edges `indexes`, and those after it with the same steps.

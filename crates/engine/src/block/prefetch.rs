@@ -12,7 +12,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     /// Loads what an outgoing edge some way after `index` needs: its steps, and its receiver's row and item of `node_items`.
     #[inline(always)]
     pub(super) fn prefetch_edge<T>(self, (routes, node_items): (&[Word], &[T]), index: usize) {
-        if (self.has_wide_rows() || self.has_distant_edges)
+        if self.uses_hints
             && let EdgeHint::Prefetch { node, code_start, code_length } = self.graph.gates.get_hint(index)
         {
             if self.has_wide_rows() {
