@@ -1,9 +1,9 @@
 //! What the prefix lists of a policy say about some prefixes, found by one join of the two.
 
-use foldhash::HashMap;
 use indexmap::IndexSet;
 use ipnet::IpNet;
 use itertools::Itertools;
+use rayon::prelude::*;
 use smallvec::SmallVec;
 
 use crate::ir::Shared;
@@ -12,6 +12,9 @@ use crate::{ListKey, PrefixList, PrefixRange, poll_cancellation};
 
 /// A list with this many ranges for each prefix is searched instead of scanned.
 const MIN_SEARCH_RATIO: usize = 64;
+
+/// The prefixes are joined in segments of this length, which fit the cache and run in parallel.
+const SEGMENT_LENGTH: usize = 1 << 17;
 
 /// The list contains the prefix, or the VRP table lets an AS originate it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,44 +35,34 @@ pub struct Signatures {
 }
 
 impl Signatures {
-    /// The time is linear in the ranges of `lists` and in the prefixes that their blocks cover.
+    /// The time is linear in the ranges of `lists` and in the prefixes that their blocks cover. It uses the current rayon pool.
     pub fn new<'a>(lists: impl IntoIterator<Item = &'a PrefixList>, prefixes: &[IpNet]) -> Self {
-        // A trie in which each node adds one fact to its parent. Node 0 has no fact.
-        let (mut nodes, mut ids) =
-            (IndexSet::<(u32, Fact), foldhash::fast::RandomState>::default(), vec![0; prefixes.len()]);
-        let mut sorted = None;
-        for list in lists {
-            poll_cancellation();
-            // Most prefixes of a list take the same step in the trie.
-            let mut last_step = (u32::MAX, None, 0);
-            let mut add_entry = |index: usize, length: u8, entry: usize| {
-                for origin in [None].into_iter().chain(list.get_origin(entry, length).map(Some)) {
-                    if (last_step.0, last_step.1) != (ids[index], origin) {
-                        let (node, _) = nodes.insert_full((ids[index], Fact { list: list.key(), origin }));
-                        last_step = (ids[index], origin, node as u32 + 1);
-                    }
-                    ids[index] = last_step.2;
-                }
-            };
-            if list.ranges().len() >= MIN_SEARCH_RATIO * prefixes.len() {
-                for (index, &prefix) in prefixes.iter().enumerate() {
-                    list.find_entries(prefix).for_each(|entry| add_entry(index, prefix.prefix_len(), entry));
-                }
-            } else {
-                sorted.get_or_insert_with(|| SortedPrefixes::new(prefixes)).for_each_match(list, add_entry);
+        Self::join_segments(&lists.into_iter().collect_vec(), prefixes, SEGMENT_LENGTH)
+    }
+
+    fn join_segments(lists: &[&PrefixList], prefixes: &[IpNet], segment_length: usize) -> Self {
+        let mut signatures = Self::new_empty(prefixes.len());
+        let families = sort_prefixes(if lists.is_empty() { &[] } else { prefixes });
+        let list_segments =
+            |family: usize| families[family].chunks(segment_length).map(move |sorted| Segment { family, sorted });
+        let segments = (0..families.len()).flat_map(list_segments).collect_vec();
+        let join_segment = |segment: &Segment| segment.join_lists(lists, prefixes);
+        let parts: Vec<_> = match prefixes.len() > segment_length {
+            true => segments.par_iter().map(join_segment).collect(),
+            false => segments.iter().map(join_segment).collect(),
+        };
+        for (segment, part) in segments.iter().zip(parts) {
+            let ids =
+                part.distinct.into_iter().map(|signature| signatures.distinct.insert_full(signature).0).collect_vec();
+            for (prefix, id) in segment.sorted.iter().zip(part.ids) {
+                signatures.ids[prefix.index as usize] = ids[id as usize] as u32;
             }
         }
-        let (mut distinct, mut node_ids) = (IndexSet::from_iter([Signature::new(Vec::new())]), HashMap::default());
-        for id in ids.iter_mut().filter(|id| **id != 0) {
-            *id = *node_ids.entry(*id).or_insert_with(|| {
-                poll_cancellation();
-                let get_node = |id: u32| Some(nodes[id.checked_sub(1)? as usize]);
-                let path = std::iter::successors(get_node(*id), |&(parent, _)| get_node(parent));
-                let facts = path.map(|(_, fact)| fact).sorted_unstable().dedup().collect();
-                distinct.insert_full(Signature::new(facts)).0 as u32
-            });
-        }
-        Self { ids, distinct }
+        signatures
+    }
+
+    fn new_empty(prefix_count: usize) -> Self {
+        Self { ids: vec![0; prefix_count], distinct: IndexSet::from_iter([Signature::new(Vec::new())]) }
     }
 
     /// Returns the signature of the prefix with `index`.
@@ -96,46 +89,92 @@ impl SortedPrefix {
     }
 }
 
-/// Those of IPv4, then those of IPv6.
-struct SortedPrefixes([Vec<SortedPrefix>; 2]);
+/// Returns those of IPv4, then those of IPv6.
+fn sort_prefixes(prefixes: &[IpNet]) -> [Vec<SortedPrefix>; 2] {
+    let mut families = [Vec::new(), Vec::new()];
+    for (index, prefix) in (0..).zip(prefixes) {
+        let (family, address) = split_prefix(prefix);
+        families[family].push(SortedPrefix {
+            address: [(address >> 64) as u64, address as u64],
+            length: prefix.prefix_len(),
+            index,
+        });
+    }
+    families.map(|entries| {
+        sort_by_leading_bits(entries, |entry| entry.address[0], |left, right| left.address().cmp(&right.address()))
+    })
+}
 
-impl SortedPrefixes {
-    fn new(prefixes: &[IpNet]) -> Self {
-        let mut families = [Vec::new(), Vec::new()];
-        for (index, prefix) in (0..).zip(prefixes) {
-            let (family, address) = split_prefix(prefix);
-            families[family].push(SortedPrefix {
-                address: [(address >> 64) as u64, address as u64],
-                length: prefix.prefix_len(),
-                index,
-            });
+/// At least one prefix, all of one family and adjacent in the order of their addresses.
+struct Segment<'a> {
+    family: usize,
+    sorted: &'a [SortedPrefix],
+}
+
+impl Segment<'_> {
+    /// Returns the signatures of the sorted prefixes, which index `prefixes`.
+    fn join_lists(&self, lists: &[&PrefixList], prefixes: &[IpNet]) -> Signatures {
+        // A trie in which each node adds one fact to its parent. Node 0 has no fact.
+        let mut nodes = IndexSet::<(u32, Fact), foldhash::fast::RandomState>::default();
+        let Signatures { mut ids, mut distinct } = Signatures::new_empty(self.sorted.len());
+        for list in lists {
+            poll_cancellation();
+            // Most prefixes of a list take the same step in the trie.
+            let mut last_step = (u32::MAX, None, 0);
+            let mut add_entry = |position: usize, entry: usize| {
+                for origin in [None].into_iter().chain(list.get_origin(entry, self.sorted[position].length).map(Some)) {
+                    if (last_step.0, last_step.1) != (ids[position], origin) {
+                        let (node, _) = nodes.insert_full((ids[position], Fact { list: list.key(), origin }));
+                        last_step = (ids[position], origin, node as u32 + 1);
+                    }
+                    ids[position] = last_step.2;
+                }
+            };
+            if list.ranges().len() >= MIN_SEARCH_RATIO * self.sorted.len() {
+                for (position, prefix) in self.sorted.iter().enumerate() {
+                    list.find_entries(prefixes[prefix.index as usize]).for_each(|entry| add_entry(position, entry));
+                }
+            } else {
+                self.for_each_match(list, add_entry);
+            }
         }
-        Self(families.map(|entries| {
-            sort_by_leading_bits(entries, |entry| entry.address[0], |left, right| left.address().cmp(&right.address()))
-        }))
+        let mut node_ids = vec![0; nodes.len() + 1];
+        for id in ids.iter_mut().filter(|id| **id != 0) {
+            if node_ids[*id as usize] == 0 {
+                poll_cancellation();
+                let get_node = |id: u32| Some(nodes[id.checked_sub(1)? as usize]);
+                let path = std::iter::successors(get_node(*id), |&(parent, _)| get_node(parent));
+                let facts = path.map(|(_, fact)| fact).sorted_unstable().dedup().collect();
+                node_ids[*id as usize] = distinct.insert_full(Signature::new(facts)).0 as u32;
+            }
+            *id = node_ids[*id as usize];
+        }
+        Signatures { ids, distinct }
     }
 
-    /// Calls `visit` with the index and length of each prefix, and the index of each range of `list` that contains it.
-    fn for_each_match(&self, list: &PrefixList, mut visit: impl FnMut(usize, u8, usize)) {
-        let mut entry = 0;
-        for family in
-            list.ranges().chunk_by(|left, right| split_prefix(&left.prefix).0 == split_prefix(&right.prefix).0)
-        {
-            let prefixes = &self.0[split_prefix(&family[0].prefix).0];
-            for ranges in family.chunks(SEARCH_BATCH_SIZE) {
-                for (range, (first, start)) in ranges.iter().zip(find_starts(prefixes, ranges)) {
-                    poll_cancellation();
-                    let is_covered = |prefix: &&SortedPrefix| {
-                        (prefix.address() ^ first).leading_zeros() >= range.prefix.prefix_len().into()
-                    };
-                    for prefix in
-                        prefixes[start..].iter().skip_while(|prefix| prefix.address() < first).take_while(is_covered)
-                    {
-                        if (range.min_length..=range.max_length).contains(&prefix.length) {
-                            visit(prefix.index as usize, prefix.length, entry);
-                        }
+    /// Calls `visit` with the position of each prefix, and the index of each range of `list` that contains it.
+    fn for_each_match(&self, list: &PrefixList, mut visit: impl FnMut(usize, usize)) {
+        let [min, max] = [0, self.sorted.len() - 1].map(|position| self.sorted[position].address());
+        let overlaps = |range: &PrefixRange| {
+            let (family, first) = split_prefix(&range.prefix);
+            let last = first | u128::MAX.unbounded_shr(range.prefix.prefix_len().into());
+            (family == self.family) & (first <= max) & (last >= min)
+        };
+        let mut entries = list.ranges().iter().positions(overlaps).peekable();
+        while entries.peek().is_some() {
+            poll_cancellation();
+            let batch: SmallVec<[_; SEARCH_BATCH_SIZE]> = entries.by_ref().take(SEARCH_BATCH_SIZE).collect();
+            let starts = find_starts(self.sorted, batch.iter().map(|&entry| &list.ranges()[entry]));
+            for (&entry, (first, start)) in batch.iter().zip(starts) {
+                let range = &list.ranges()[entry];
+                let is_covered = |(_, prefix): &(usize, &SortedPrefix)| {
+                    (prefix.address() ^ first).leading_zeros() >= range.prefix.prefix_len().into()
+                };
+                let later = (start..).zip(&self.sorted[start..]).skip_while(|(_, prefix)| prefix.address() < first);
+                for (position, prefix) in later.take_while(is_covered) {
+                    if (range.min_length..=range.max_length).contains(&prefix.length) {
+                        visit(position, entry);
                     }
-                    entry += 1;
                 }
             }
         }
@@ -143,9 +182,12 @@ impl SortedPrefixes {
 }
 
 /// Returns the first address of each range, with the index of the last prefix before that, or else 0.
-fn find_starts(prefixes: &[SortedPrefix], ranges: &[PrefixRange]) -> SmallVec<[(u128, usize); SEARCH_BATCH_SIZE]> {
+fn find_starts<'a>(
+    prefixes: &[SortedPrefix],
+    ranges: impl Iterator<Item = &'a PrefixRange>,
+) -> SmallVec<[(u128, usize); SEARCH_BATCH_SIZE]> {
     let mut searches: SmallVec<[_; SEARCH_BATCH_SIZE]> =
-        ranges.iter().map(|range| (split_prefix(&range.prefix).1, 0)).collect();
+        ranges.map(|range| (split_prefix(&range.prefix).1, 0)).collect();
     let mut length = prefixes.len();
     while length > 1 {
         for (address, start) in searches.iter_mut() {
@@ -155,4 +197,30 @@ fn find_starts(prefixes: &[SortedPrefix], ranges: &[PrefixRange]) -> SmallVec<[(
         length -= length / 2;
     }
     searches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_that_span_several_segments_match_in_each() {
+        let format_prefixes =
+            |index| [format!("10.{index}.0.0/16"), format!("10.{index}.0.0/24"), format!("2001:{index}::/32")];
+        let prefixes = (0..40).rev().flat_map(format_prefixes).map(|text| text.parse().unwrap()).collect_vec();
+        let lists = [("10.0.0.0/8", 16), ("10.16.0.0/12", 24), ("10.7.0.0/16", 16), ("::/0", 32), ("2001:10::/28", 32)];
+        let lists = lists.map(|(text, length)| {
+            let range = PrefixRange { prefix: text.parse().unwrap(), min_length: length, max_length: length };
+            PrefixList::new(text.into(), vec![range])
+        });
+        for segment_length in [1, 7, SEGMENT_LENGTH] {
+            let signatures = Signatures::join_segments(&lists.each_ref(), &prefixes, segment_length);
+            for (index, &prefix) in prefixes.iter().enumerate() {
+                let containing = lists.iter().filter(|list| list.find_entries(prefix).next().is_some());
+                let expected = containing.map(|list| Fact { list: list.key(), origin: None }).sorted().collect_vec();
+                assert_eq!(**signatures.get_signature(index), expected, "{prefix} in segments of {segment_length}");
+            }
+            assert_eq!(signatures.distinct.len(), 6);
+        }
+    }
 }
