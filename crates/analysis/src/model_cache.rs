@@ -74,6 +74,11 @@ impl ModelCache {
         Ok(model)
     }
 
+    /// Lets other models be derived from `model` while it is in memory.
+    pub(crate) fn insert_model(&self, model: &Arc<Model>) {
+        self.lock_entries().models.push(Arc::downgrade(model));
+    }
+
     pub(crate) fn clear(&self) {
         let _entries = std::mem::take(&mut *self.lock_entries());
     }

@@ -55,7 +55,9 @@ impl DryRun<'_> {
         let network = self.model.network();
         self.validate_assertions()?;
         let destinations = network.list_destinations().collect();
-        let (output, simulation) = self.run_slices(&Slice::WHOLE.into(), destinations, &BaseCache::default())?;
+        let bases = BaseCache::default();
+        bases.models.insert_model(&self.model);
+        let (output, simulation) = self.run_slices(&Slice::WHOLE.into(), destinations, &bases)?;
         Ok((self.finish_output(output)?, simulation))
     }
 
