@@ -149,6 +149,23 @@ Each phase costs workers a round trip along their tree, so their number was vari
 Wrong guesses: that each level would need a phase, whereas messages already arrive about one level at a time. And that 16 workers
 needed 11 passes. They needed 5.6; the counter included the samples, which every worker converges.
 
+## One sweep toward the center
+
+Counting offers by phase showed two whole passes over the inner groups. They spread the first routes to all their routers before the transit group had settled, and
+then again. Now they get one backward sweep, and what it leaves waits for the next phase. Offers plus three for each turn, for each link direction:
+
+| | before | one sweep | and whole areas as groups | instead, only offers toward the center wake a router |
+|---|--:|--:|--:|--:|
+| a carrier's policy, 20,000 routers | 2.05 | **1.84** | 1.91 | 1.84 |
+| a BGP policy on `transit` | 2.45 | **2.04** | 2.09 | 2.04 |
+| `carrier`: `rasmark.mr`; `widest.mr` | 3.88; 4.71 | **3.02; 3.66** | 2.89; 3.57 | 3.02; 3.66 |
+| `transit`: `rasmark.mr`; `hot-potato.mr` | 2.45; 15.2 | **2.18; 9.26** | 2.15; 8.81 | 2.18; 13.7 |
+| uneven regions; mesh | 9.95; 14.3 | **4.47; 10.8** | 4.86; 10.7 | 4.48; 10.8 |
+| grid | 18.0 | **20.0** | 20.2 | 20.0 |
+
+Rings and hubs stayed within 1%. Only the grid lost. Ordering a group by load, or merging small groups, changed the counts by under 8% in either direction.
+On 20,000 routers the inner phase still takes 1.9 passes, probably because some routes reach the transit group only then.
+
 ## Left
 
 A grid and a random mesh are the worst cases: their trees point in every direction, so no single order suits 32 lanes.
