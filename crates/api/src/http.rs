@@ -9,8 +9,8 @@ use std::time::Duration;
 pub(crate) const NDJSON_TYPE: &str = "application/x-ndjson";
 pub(crate) const VERSION_CONFIRMED_HEADER: HeaderName = HeaderName::from_static("metaroute-version-confirmed");
 pub(crate) const STATE_ID_HEADER: HeaderName = HeaderName::from_static("metaroute-state-id");
-/// Holds the largest policy and the names of its files. JSON doubles each quote, backslash, tab and line end.
-pub(crate) const MAX_BODY_BYTES: usize = 2 * metaroute_policy::limits::MAX_SOURCE_BYTES + (16 << 20);
+/// Holds 128 MiB of new policy text and the names of its files. JSON doubles each quote, backslash, tab and line end.
+pub(crate) const MAX_BODY_BYTES: usize = 272 << 20;
 /// A token with the right `deploy` may send a network inventory.
 pub(crate) const MAX_DEPLOY_BODY_BYTES: usize = 512 << 20;
 

@@ -244,10 +244,9 @@ fn bad_requests_name_the_cause() {
 }
 
 #[test]
-fn body_of_the_largest_policy_is_accepted_even_if_every_byte_is_escaped() {
+fn body_of_a_policy_of_128_mib_is_accepted_even_if_every_byte_is_escaped() {
     let cluster = MockCluster::start(false);
-    let length =
-        metaroute_policy::limits::MAX_SOURCE_BYTES * r"\n".len() + metaroute_policy::limits::MAX_FILE_COUNT * 256;
+    let length = (128 << 20) * r"\n".len() + 10_000 * 256;
     let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
     assert_eq!(start_upload(&cluster, FIRST, &token, length).0, "100");
 }

@@ -10,7 +10,7 @@ pub(crate) const MAX_LOG_ENTRY_COUNT: u64 = 128;
 pub(crate) const MAX_LOG_BYTES: usize = 16 << 20;
 /// For a follower that catches up, the leader keeps up to this many entries and bytes.
 const MAX_RETAINED_ENTRY_COUNT: u64 = 128 * MAX_LOG_ENTRY_COUNT;
-const MAX_RETAINED_BYTES: usize = 3 * metaroute_policy::limits::MAX_SOURCE_BYTES;
+const MAX_RETAINED_BYTES: usize = 384 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 impl<S: ReplicatedState> Consensus<S> {

@@ -275,8 +275,8 @@ fn leader_keeps_the_entries_that_a_running_follower_lacks() {
 }
 
 #[test]
-fn leader_keeps_the_largest_policy_for_a_running_follower() {
-    check_log_retention([metaroute_policy::limits::MAX_SOURCE_BYTES]);
+fn leader_keeps_a_policy_of_128_mib_for_a_running_follower() {
+    check_log_retention([128 << 20]);
 }
 
 /// Checks that the leader keeps commands of `lengths` bytes for a follower, until that follower stops.

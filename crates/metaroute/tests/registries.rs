@@ -37,5 +37,7 @@ fn unused_fields_of_an_export_do_not_count_toward_the_size_of_the_policy() {
     write_file(&directory, "vrps.csv", format!("URI,ASN,IP Prefix,Max Length\n{}", row.repeat(129)));
     let policy = r#"attribute router.asn: 1..9
         policy p = distance(max = 9) { originate if rpki_valid("vrps.csv", router.asn) then 0 else 1 extend add 1 }"#;
-    run_json(0, &[&"check", &write_file(&directory, "policy.mr", policy)]);
+    let path = write_file(&directory, "policy.mr", policy);
+    run_json(0, &[&"check", &path]);
+    assert!(metaroute_policy::Sources::load(&path).unwrap().files["vrps.csv"].len() < 4096);
 }

@@ -34,6 +34,10 @@ impl<'a> FileTable<'a> {
         Self { sources, files, new_file_count: Cell::new(0), prefetched_files: OnceCell::new() }
     }
 
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.sources.count_bytes()
+    }
+
     pub(crate) fn get_key(&self, file: u32) -> &'a str {
         self.files.keys()[file as usize]
     }

@@ -1,14 +1,12 @@
 //! The limits of the compiler. Input past one of them is an error.
 
-/// The total size of a policy with its imports and prefix-list files: enough for [`MAX_PREFIX_COUNT`] prefixes in the JSON
-/// of bgpq4.
-pub const MAX_SOURCE_BYTES: usize = 128 << 20;
-/// The size of a CSV or JSON file on disk. An RPKI export counts toward [`MAX_SOURCE_BYTES`] without its unused fields.
-pub const MAX_EXPORT_BYTES: usize = 1 << 30;
+/// The size of a file on disk, and the total size of a policy with its imports and prefix-list files. An RPKI export counts
+/// toward the total without its unused fields.
+pub const MAX_SOURCE_BYTES: usize = 1 << 30;
 /// The number of files of a policy.
-pub const MAX_FILE_COUNT: usize = 10_000;
+pub const MAX_FILE_COUNT: usize = 100_000;
 /// The number of prefixes written in all the files of a policy.
-pub const MAX_PREFIX_COUNT: usize = 2_000_000;
+pub const MAX_PREFIX_COUNT: usize = 20_000_000;
 /// The length of a file's path, which every diagnostic and every cause in a diff repeats.
 pub const MAX_PATH_BYTES: usize = 4096;
 /// The length of a name or string.
@@ -16,8 +14,11 @@ pub const MAX_TOKEN_BYTES: usize = 1024;
 /// The depth of an expression, before and after definitions are expanded.
 pub const MAX_NESTING_DEPTH: usize = 128;
 /// The number of expressions and listed prefixes after definitions and operators are expanded: enough for
-/// [`MAX_PREFIX_COUNT`] prefixes and 50,000 rules of 160 expressions each.
-pub const MAX_EXPANDED_SIZE: usize = 10_000_000;
+/// [`MAX_PREFIX_COUNT`] prefixes and 200,000 rules of 200 expressions each.
+pub const MAX_EXPANDED_SIZE: usize = 60_000_000;
+/// The same limit for small sources, so that a few lines of nested definitions cannot exhaust the memory.
+const MAX_EXPANDED_SIZE_OF_SMALL_SOURCES: usize = 10_000_000;
+const MAX_EXPANDED_SIZE_PER_BYTE: usize = 2;
 /// The number of base algebras and union selectors.
 pub const MAX_COMPONENT_COUNT: usize = 64;
 /// The number of parameters of a definition.
@@ -36,3 +37,8 @@ pub const MAX_SEQUENCE_LENGTH: u64 = 1024;
 pub const MAX_ITEM_COUNT: u64 = 255;
 /// The number of diagnostics after which compilation stops.
 pub const MAX_DIAGNOSTIC_COUNT: usize = 50;
+
+/// Returns the limit on the expanded size of a policy whose sources have `byte_count` bytes.
+pub(crate) fn compute_max_expanded_size(byte_count: usize) -> usize {
+    (MAX_EXPANDED_SIZE_PER_BYTE * byte_count).clamp(MAX_EXPANDED_SIZE_OF_SMALL_SOURCES, MAX_EXPANDED_SIZE)
+}

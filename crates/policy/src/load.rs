@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::file_index::FileIndex;
-use crate::limits::{MAX_EXPORT_BYTES, MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
+use crate::limits::{MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
 use crate::memo::{Memoized, get_or_compute};
 use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
 
@@ -132,13 +132,9 @@ impl Memoized for NormalizedExport {
 
 /// Reads a source file within its size limit, without its byte-order mark.
 pub fn read_source_file(path: &Path) -> io::Result<String> {
-    let is_export = path
-        .extension()
-        .is_some_and(|extension| extension.eq_ignore_ascii_case("csv") || extension.eq_ignore_ascii_case("json"));
-    let limit = if is_export { MAX_EXPORT_BYTES } else { MAX_SOURCE_BYTES };
-    let bytes = read_bytes(File::open(path)?, limit + 1)?;
-    if bytes.len() > limit {
-        return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", limit >> 20)));
+    let bytes = read_bytes(File::open(path)?, MAX_SOURCE_BYTES + 1)?;
+    if bytes.len() > MAX_SOURCE_BYTES {
+        return Err(io::Error::other(format!("the file exceeds the limit of {} MiB", MAX_SOURCE_BYTES >> 20)));
     }
     let decode = |bytes: &[u8]| encoding_rs::UTF_8.decode(bytes).0.into_owned();
     Ok(normalize_line_ends(match encoding_rs::Encoding::for_bom(&bytes) {
@@ -270,7 +266,7 @@ impl Sources {
         self.files.len() + self.read_errors.len()
     }
 
-    fn count_bytes(&self) -> usize {
+    pub(crate) fn count_bytes(&self) -> usize {
         self.files.values().map(|text| text.len()).sum()
     }
 }

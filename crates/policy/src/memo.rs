@@ -15,8 +15,10 @@ use quick_cache::{OptionsBuilder, Weighter};
 use crate::poll_cancellation;
 use crate::weak_cache::{clear_values, compute_key};
 
-/// Limits the sum of the entries' sizes, whatever the size of a policy. Entries share memory, so less is in use.
+/// Limits the sum of the entries' weights. Entries share memory, so less is in use.
 const CAPACITY_BYTES: u64 = 384 << 20;
+/// An entry weighs its size up to this, so that the cache holds a few versions of even the largest policy.
+const MAX_ENTRY_WEIGHT: u64 = CAPACITY_BYTES / 4;
 /// The memory of an entry besides its value.
 const ENTRY_BYTES: u64 = 128;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -39,7 +41,7 @@ struct ByteWeighter;
 
 impl Weighter<u128, Entry> for ByteWeighter {
     fn weight(&self, _: &u128, &(_, byte_count, _): &Entry) -> u64 {
-        ENTRY_BYTES + byte_count as u64
+        ENTRY_BYTES + MAX_ENTRY_WEIGHT.min(byte_count as u64)
     }
 }
 

@@ -2,7 +2,6 @@
 
 use super::outline::{Body, Outline, Rules};
 use super::{Checker, Phase};
-use crate::limits::MAX_EXPANDED_SIZE;
 use crate::{Action, Algebra, AlgebraKind, Component, ComponentId, Condition, Denial, Diagnostic};
 
 /// The size that checking charges for one value of an `in` list.
@@ -34,11 +33,12 @@ impl<'a> Checker<'a> {
         let value_count = count_operator_values(&algebra.kind).min(body_size / CHECKED_VALUE_SIZE);
         let copy_size = body_size - value_count * CHECKED_VALUE_SIZE + value_count.div_ceil(VALUES_PER_EXPRESSION);
         let copy_count = algebra.components.len() + count_denials(algebra);
-        if self.expanded_size + copy_size * copy_count > MAX_EXPANDED_SIZE && !self.is_aborted {
+        if self.expanded_size + copy_size * copy_count > self.max_expanded_size && !self.is_aborted {
             self.is_aborted = true;
             let message = format!(
-                "the policy expands to more than {MAX_EXPANDED_SIZE} expressions, because `{}` repeats its condition \
+                "the policy expands to more than {} expressions, because `{}` repeats its condition \
                  of {copy_size} expressions for each of {copy_count} components and `deny` rules",
+                self.max_expanded_size,
                 algebra.get_constructor()
             );
             let help = "test an inventory attribute instead, or move the `filter` outside this operator";

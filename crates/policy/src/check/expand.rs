@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::Checker;
 use super::trace::Event;
 use crate::ir::Fingerprint;
-use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH};
+use crate::limits::MAX_NESTING_DEPTH;
 use crate::syntax::Items;
 use crate::syntax::ast::{Call, Definition, Expr, ExprKind, RelativeSpan};
 use crate::{Diagnostic, Reference, Span, poll_cancellation};
@@ -260,12 +260,12 @@ impl<'a> Checker<'a> {
         result
     }
 
-    /// Counts `size` expressions toward [`MAX_EXPANDED_SIZE`]. Fails once checking has stopped.
+    /// Counts `size` expressions toward `max_expanded_size`. Fails once checking has stopped.
     #[inline]
     pub(super) fn charge_size(&mut self, size: usize, span: Span) -> Option<()> {
         self.expanded_size += size;
         self.tracer.step_count += 1;
-        if self.expanded_size > MAX_EXPANDED_SIZE && !self.is_aborted {
+        if self.expanded_size > self.max_expanded_size && !self.is_aborted {
             self.abort_at_max_size(span);
         }
         (!self.is_aborted && !self.diagnostics.is_full()).then_some(())
@@ -274,7 +274,7 @@ impl<'a> Checker<'a> {
     #[cold]
     fn abort_at_max_size(&mut self, span: Span) {
         self.is_aborted = true;
-        let message = format!("the policy expands to more than {MAX_EXPANDED_SIZE} expressions");
+        let message = format!("the policy expands to more than {} expressions", self.max_expanded_size);
         self.diagnostics.push(Diagnostic::error(span, message).with_label("the limit was reached here"));
     }
 

@@ -115,6 +115,7 @@ struct Checker<'a> {
     phase: Phase,
     depth: usize,
     expanded_size: usize,
+    max_expanded_size: usize,
     /// A limit was exceeded, so nothing more is checked.
     is_aborted: bool,
     /// See [`Module::is_incomplete`].
@@ -201,6 +202,7 @@ impl<'a> Checker<'a> {
             phase: Phase::Extend,
             depth: 0,
             expanded_size: 0,
+            max_expanded_size: crate::limits::compute_max_expanded_size(files.count_bytes()),
             is_aborted: false,
             is_incomplete,
             is_outside_policy: false,

@@ -31,15 +31,16 @@ fn unused_definition_is_a_warning_and_leaves_the_program_unchanged() {
 
 #[test]
 fn report_size_does_not_depend_on_line_length() {
-    let padding = " ".repeat(1 << 20);
+    let (padding, oversized_line) = (" ".repeat(1 << 20), "x".repeat(8 << 20));
     for (text, expected_column) in [
-        ("x".repeat(MAX_SOURCE_BYTES + 1), 1),
+        (oversized_line.clone(), 1),
         (format!("let {} = 1", "é".repeat(1 << 20)), 5),
         (format!("{padding}let a = ?{padding}"), padding.len() + 9),
         (format!("let a = [{padding}1 2]"), padding.len() + 12),
         (format!("policy p = [{padding}\n{padding}]"), 12),
     ] {
-        let report = &compile(&Sources::from_text("test.mr", text)).map(drop).unwrap_err().to_reports()[0];
+        let byte_count = if text == oversized_line { MAX_SOURCE_BYTES + 1 } else { text.len() };
+        let report = &compile(&crate::support::pad_sources(&text, byte_count)).map(drop).unwrap_err().to_reports()[0];
         assert!(report.rendered.len() < 1000 && report.location.text.len() < 5000, "{}", report.message);
         assert!(report.rendered.contains(&format!("test.mr:1:{expected_column}\n")), "{}", report.rendered);
     }

@@ -5,9 +5,9 @@ use std::net::Ipv4Addr;
 
 use itertools::Itertools;
 use metaroute_policy::limits::*;
-use metaroute_policy::{PrefixIndex, Sources, analyze, compile};
+use metaroute_policy::{PrefixIndex, SourceText, Sources, analyze, compile};
 
-use crate::support::{HOPS, assert_error, build_filter, compile_text};
+use crate::support::{HOPS, assert_error, build_filter, compile_text, pad_sources};
 
 #[track_caller]
 fn assert_refused(text: &str, expected: &str) {
@@ -105,19 +105,27 @@ fn component_count_is_limited() {
 
 #[test]
 fn size_is_limited() {
-    assert_refused(&"# comment\n".repeat(MAX_SOURCE_BYTES / 10 + 1), "exceed 128 MiB");
+    assert_error(&pad_sources("# comment", MAX_SOURCE_BYTES + 1), "exceed 1024 MiB");
     let files: BTreeMap<_, _> = (0..=MAX_FILE_COUNT).map(|index| (format!("{index}.mr"), String::new())).collect();
-    assert_error(&Sources::new("0.mr", files), "more than 10000 files");
+    assert_error(&Sources::new("0.mr", files), "more than 100000 files");
     assert_error(&Sources::from_text("a".repeat(MAX_PATH_BYTES + 1), ""), "longer than 4096 bytes");
     assert_refused(&"let a = ?\n".repeat(10_000), "too many diagnostics");
     assert_refused(&format!("let {} = 1", "a".repeat(MAX_TOKEN_BYTES + 1)), "longer than 1024 bytes");
 }
 
 #[test]
-fn policy_may_be_as_large_as_the_most_prefixes_in_the_json_of_bgpq4() {
-    let entry = r#"    { "prefix": "2001:db8:1234::\/48", "exact": true },"#;
-    let padding = " ".repeat((entry.len() + 1) * MAX_PREFIX_COUNT);
-    compile_text(&format!("policy test = {HOPS}\n#{padding}"));
+fn policy_at_the_limit_on_bytes_compiles() {
+    compile(&pad_sources(&format!("policy test = {HOPS}"), MAX_SOURCE_BYTES)).unwrap();
+}
+
+#[test]
+fn expansion_of_large_sources_may_be_larger() {
+    let definitions =
+        (1..=4).map(|level| format!("let d{level} = [{}]\n", vec![format!("d{}", level - 1); 20].join(", ")));
+    let list = (0..100).map(|index| format!("10.0.{index}.0/24")).join(", ");
+    let text = build_filter(&format!("let d0 = [{list}]\n{}", definitions.format("")), "deny prefix in d4");
+    assert_refused(&text, "expands to more than 10000000 expressions");
+    compile(&pad_sources(&text, 20_000_000)).unwrap();
 }
 
 #[test]
@@ -131,9 +139,27 @@ fn large_policy_compiles() {
 
 #[test]
 fn policy_at_the_limits_on_files_and_prefixes_compiles() {
-    let list_count = MAX_FILE_COUNT - 1;
+    let list_count = MAX_FILE_COUNT / 2;
+    let prefixes = (0..MAX_PREFIX_COUNT / list_count).map(|index| format!("2001:{index:x}::/32\n"));
+    let (list, empty) = (SourceText::from(prefixes.collect::<String>()), SourceText::from("#".to_owned()));
+    let get_text = |index| if index < list_count { list.clone() } else { empty.clone() };
+    let mut files: BTreeMap<_, _> =
+        (0..MAX_FILE_COUNT - 1).map(|index| (format!("{index}.txt"), get_text(index))).collect();
+    let build_rule = |rule| {
+        format!("deny route.hops > {} and prefix in prefixes(\"{}.txt\")\n", rule % 8, rule % (MAX_FILE_COUNT - 1))
+    };
+    files.insert("main.mr".to_owned(), build_filter("", &(0..200_000).map(build_rule).join("")).into());
+    let mut sources = Sources::from_texts("main.mr", files);
+    compile(&sources).unwrap();
+    sources.files.get_mut("0.txt").unwrap().push_str("::/0");
+    assert_error(&sources, "more than 20000000 prefixes");
+}
+
+#[test]
+fn policy_with_thousands_of_distinct_lists_compiles() {
+    let (list_count, prefix_count) = (9999, 2_000_000);
     let build_list = |list| {
-        (list..MAX_PREFIX_COUNT)
+        (list..prefix_count)
             .step_by(list_count)
             .map(|index| format!("{}/24\n", Ipv4Addr::from_bits((index as u32) << 8)))
             .join("")
@@ -143,12 +169,9 @@ fn policy_at_the_limits_on_files_and_prefixes_compiles() {
         format!("deny neighbor.name == \"r{rule}\" and not prefix in prefixes(\"{}.txt\") exact\n", rule % list_count)
     };
     files.insert("main.mr".to_owned(), build_filter("", &(0..50_000).map(build_rule).join("")));
-    let mut sources = Sources::new("main.mr", files);
-    let program = compile(&sources).unwrap().program;
+    let program = compile(&Sources::new("main.mr", files)).unwrap().program;
     assert_eq!(program.denials.len(), 50_000);
-    assert_eq!(program.prefix_lists.iter().map(|list| list.ranges().len()).sum::<usize>(), MAX_PREFIX_COUNT);
-    sources.files.get_mut("0.txt").unwrap().push_str("::/0");
-    assert_error(&sources, "more than 2000000 prefixes");
+    assert_eq!(program.prefix_lists.iter().map(|list| list.ranges().len()).sum::<usize>(), prefix_count);
 }
 
 #[test]

@@ -59,3 +59,13 @@ pub(crate) fn originate_route(program: &Program, prefix: &str, value: Value) -> 
     let weight = program.originate(&Origination(program, prefix.parse().unwrap(), value)).ok()?;
     Some(program.components[0].format_value(&weight.0[0], &program.symbols))
 }
+
+/// Returns sources of `byte_count` bytes: `text` in `test.mr`, and unused files that share one comment.
+pub(crate) fn pad_sources(text: &str, byte_count: usize) -> Sources {
+    const FILE_BYTES: usize = 1 << 20;
+    let (padding_length, full_text) =
+        (byte_count - text.len(), metaroute_policy::SourceText::from("#".repeat(FILE_BYTES)));
+    let full_files = (0..padding_length / FILE_BYTES).map(|index| (format!("unused{index}.mr"), full_text.clone()));
+    let files = [("test.mr", text.to_owned()), ("unused.mr", "#".repeat(padding_length % FILE_BYTES))];
+    Sources::from_texts("test.mr", full_files.chain(files.map(|(name, text)| (name.to_owned(), text.into()))).collect())
+}

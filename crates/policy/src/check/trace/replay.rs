@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::super::prefix::MAX_UNCHARGED_SIZE;
 use super::relocation::Relocation;
 use super::{Checker, Event, NumberedResults, Relocate, Trace, Unit};
-use crate::limits::{MAX_EXPANDED_SIZE, MAX_NESTING_DEPTH};
+use crate::limits::MAX_NESTING_DEPTH;
 use crate::renumbering::Renumbering;
 use crate::{Span, Value, poll_cancellation};
 
@@ -25,7 +25,7 @@ impl Checker<'_> {
         let max_size =
             trace.expanded_size + MAX_UNCHARGED_SIZE + trace.lists.iter().map(|(_, charge)| charge.size).sum::<usize>();
         let is_within_limits =
-            self.expanded_size + max_size <= MAX_EXPANDED_SIZE && self.depth + trace.depth <= MAX_NESTING_DEPTH;
+            self.expanded_size + max_size <= self.max_expanded_size && self.depth + trace.depth <= MAX_NESTING_DEPTH;
         (is_within_limits && !self.is_aborted && !self.diagnostics.is_full()).then_some(())?;
         let regions = self.repeat_reads(&trace, unit)?;
         let map_span = |span: Span| {
