@@ -87,7 +87,11 @@ impl Gates {
         Self { indexes, hints: hints.into(), part_gates: part_gates.into(), has_many_hints, has_plain_bound }
     }
 
-    /// Updates edge `index` of `node`, whose arc has another extension or other operands in `model`.
+    pub(crate) fn has_other_gate(&self, old: &Model, new: &Model, arc: ArcId) -> bool {
+        find_arc_gate(old, &self.indexes, arc) != find_arc_gate(new, &self.indexes, arc)
+    }
+
+    /// Updates edge `index` of `node`, whose arc has another extension, gate or operand in `model`.
     pub(crate) fn reload_edge(&mut self, model: &Model, outgoing: &Adjacency, node: NodeIndex, index: usize) {
         let arc = outgoing.arcs[index];
         self.has_plain_bound |= is_plain_bound(model, arc);

@@ -82,10 +82,13 @@ impl Graph {
         let network = model.network();
         let mut graph =
             (old.network().shares_state_with(network) && old.layout == model.layout).then(|| self.clone())?;
+        // Otherwise equal ids may stand for different instructions.
+        let has_same_ids = model.extensions.code.starts_with(&old.extensions.code);
         let is_changed = |&arc: &ArcId| {
+            let has_other_gate = !has_same_ids && self.gates.has_other_gate(old, model, arc);
             let [old, new] = [old, model]
                 .map(|model| (model.get_extension(arc), model.extensions.get_insertion(arc), model.get_operands(arc)));
-            old != new
+            old != new || has_other_gate
         };
         for (count, arc) in (0..network.arc_count() as ArcId).filter(is_changed).enumerate() {
             let is_closed = [old, model].iter().any(|model| model.get_extension(arc) == Extensions::CLOSED);

@@ -125,6 +125,14 @@ pub(crate) struct Code {
 }
 
 impl Code {
+    /// Whether each extension of `other` has the same id and the same instructions here.
+    pub(crate) fn starts_with(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other)
+            || (self.steps.len() >= other.steps.len()
+                && self.steps.iter().zip(&other.steps).all(|(step, other)| Arc::ptr_eq(step, other))
+                && self.instructions.starts_with(&other.instructions))
+    }
+
     pub(super) fn store_step(&mut self, step: &Step) -> u32 {
         *self.step_indexes.entry(compute_fingerprint(step)).or_insert_with(|| {
             self.steps.push(Arc::new(step.clone()));
