@@ -25,9 +25,8 @@ pub(super) struct Field {
     pub(super) has_lower_bound: bool,
     /// Unless it is empty, only these ranks have a code. It is sorted.
     pub(super) dictionary: Vec<Rank>,
-    /// The members that a route carries, and those that a condition names unless one reads all. Both are sorted.
+    /// The members that a route carries, sorted.
     pub(super) members: Vec<Member>,
-    pub(super) tested_members: Option<Vec<Member>>,
     pub(super) tested_patterns: Vec<MemberPattern>,
     pub(super) set: SetEncoding,
 }
@@ -67,7 +66,6 @@ impl Field {
             has_lower_bound: usage.has_lower_bound,
             dictionary,
             members: members.tracked.clone(),
-            tested_members: members.tested.clone(),
             tested_patterns: members.tested_patterns.clone(),
             ..Self::default()
         }

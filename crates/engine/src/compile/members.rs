@@ -13,8 +13,6 @@ pub(super) const MIN_REDUNDANT_COUNT: usize = 64;
 pub(super) struct Members {
     /// Those that can occur and that can affect a rank or a condition. Sorted.
     pub(super) tracked: Vec<Member>,
-    /// Those that a condition names, unless one reads all. Sorted.
-    pub(super) tested: Option<Vec<Member>>,
     /// Those that a condition matches the members against. Sorted.
     pub(super) tested_patterns: Vec<MemberPattern>,
     /// Whether some link inserts or removes a tracked member.
@@ -53,7 +51,6 @@ impl Members {
             is_path: !costed.is_empty() || !excluded.is_empty(),
             tracked,
             tested_patterns,
-            tested: tested.map(|tested| tested.into_iter().cloned().sorted_unstable().collect()),
             max_cost: assigned_ranks.max().unwrap_or(&0) + usage.inserted.values().sum::<u64>(),
         }
     }

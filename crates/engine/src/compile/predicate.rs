@@ -1,7 +1,7 @@
 //! Lowering of predicates to tests of packed routes.
 
 use super::field::{Field, SetEncoding};
-use super::{Bits, Layout, PrefixTests, Stage, Test, TestKind};
+use super::{Bits, Functions, Layout, PrefixTests, Stage, Test, TestKind};
 use metaroute_policy::ir::{Member, OriginAs, Predicate, Rank};
 use metaroute_policy::{Fact, MemberPattern};
 
@@ -31,19 +31,26 @@ impl Layout {
 
     /// `predicate` may be from another policy, and name members that routes do not carry. Returns one without those, which
     /// evaluates to `result` wherever `predicate` does.
-    pub(crate) fn weaken_predicate(&self, predicate: &Predicate, result: bool) -> Predicate {
-        let weaken = |operand| self.weaken_predicate(operand, result);
+    pub(crate) fn weaken_predicate(&self, functions: &Functions, predicate: &Predicate, result: bool) -> Predicate {
+        let weaken = |operand| self.weaken_predicate(functions, operand, result);
+        let is_tested = |register, member: Option<&Member>| {
+            let test = (register, member.cloned());
+            functions.parts.iter().any(|part| part.usage.tested.contains(&test))
+        };
+        let can_test = |register: usize, member| {
+            self.fields[register].find_member(member).is_some()
+                || is_tested(register, None)
+                || is_tested(register, Some(member))
+        };
         match predicate {
-            Predicate::Not(operand) => self.weaken_predicate(operand, !result).negate(),
+            Predicate::Not(operand) => self.weaken_predicate(functions, operand, !result).negate(),
             Predicate::All(operands) => Predicate::all(operands.iter().map(weaken)),
             Predicate::Any(operands) => Predicate::any(operands.iter().map(weaken)),
-            Predicate::Has { register, member } if !self.fields[*register].can_test(member) => {
-                Predicate::Constant(result)
-            }
+            Predicate::Has { register, member } if !can_test(*register, member) => Predicate::Constant(result),
             Predicate::HasMatch { register, pattern } if !self.fields[*register].tested_patterns.contains(pattern) => {
                 Predicate::Constant(result)
             }
-            Predicate::Authorizes(_, OriginAs::Member(register)) if self.fields[*register].tested_members.is_some() => {
+            Predicate::Authorizes(_, OriginAs::Member(register)) if !is_tested(*register, None) => {
                 Predicate::Constant(result)
             }
             _ => predicate.clone(),
@@ -52,11 +59,6 @@ impl Layout {
 }
 
 impl Field {
-    fn can_test(&self, member: &Member) -> bool {
-        self.find_member(member).is_some()
-            || self.tested_members.as_ref().is_none_or(|tested| tested.binary_search(member).is_ok())
-    }
-
     /// Tests whether the rank is in `first..=last`.
     pub(super) fn test_range(&self, stage: Stage, first: Rank, last: Rank) -> Test {
         let Some((first, last)) = self.narrow_range(first, last) else { return Test::NEVER };

@@ -150,7 +150,10 @@ impl GuardBuilder<'_> {
         );
         budget.charge_nodes(predicate.count_nodes())?;
         let test = match predicate.count_nodes() <= MAX_ROUTE_TEST_SIZE {
-            true => layout.lower_predicate(&layout.weaken_predicate(&predicate, true), &mut self.prefix_tests),
+            true => layout.lower_predicate(
+                &layout.weaken_predicate(&self.model.functions, &predicate, true),
+                &mut self.prefix_tests,
+            ),
             false => Test::ALWAYS,
         };
         let filter = self.properties.build_filter(self.model, &predicate, true);
