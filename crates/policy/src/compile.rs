@@ -1,15 +1,16 @@
 //! The compiler's entry points.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use crate::check::{ModulePart, Origin, check_modules};
 use crate::diagnostic::DiagnosticSink;
 use crate::file_table::FileTable;
+use crate::ir::{Fingerprint, compute_fingerprint};
 use crate::load::{FileKind, list_paths};
 use crate::memo::{Memoized, count_compilation, get_or_compute};
 use crate::parsed_files::{FileContent, ParsedFile};
 use crate::syntax::SyntaxSize;
-use crate::weak_cache::Retained;
+use crate::weak_cache::{Retained, find_value, get_or_build};
 use crate::{Algebra, Diagnostic, Diagnostics, Program, SourceText, Sources, Span};
 
 /// A policy that compiled. It has not yet been proved safe.
@@ -90,13 +91,57 @@ impl Memoized for Compilation {
     }
 }
 
-fn compile_sources(sources: &Sources, is_submission: bool) -> Result<Policy, Diagnostics> {
-    let compilation = get_or_compute(&(&sources.root, &sources.files, &sources.read_errors), || {
-        let compilation = check_sources(sources, false);
-        count_compilation(compilation.byte_count);
-        compilation
+/// The number of versions that are pinned at most. A further pin has no effect.
+const MAX_PINNED_COUNT: usize = 32;
+
+/// While it exists, [`compile`] computes the result for its sources only once, whatever [`crate::memo`] evicts.
+#[derive(Default)]
+pub struct CompilationPin {
+    _slot: Option<Arc<PinnedSlot>>,
+}
+
+struct PinnedSlot {
+    compilation: OnceLock<Arc<Compilation>>,
+    _count: Arc<()>,
+}
+
+impl CompilationPin {
+    pub fn new(sources: &Sources) -> Self {
+        /// Has a clone for each slot.
+        static COUNT: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
+        let create_slot = || PinnedSlot { compilation: OnceLock::new(), _count: COUNT.clone() };
+        let has_capacity = Arc::strong_count(&COUNT) <= MAX_PINNED_COUNT;
+        Self { _slot: has_capacity.then(|| get_or_build(&hash_sources(sources), create_slot)) }
+    }
+}
+
+impl std::fmt::Debug for CompilationPin {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("CompilationPin").finish_non_exhaustive()
+    }
+}
+
+fn hash_sources(sources: &Sources) -> Fingerprint {
+    compute_fingerprint(&(&sources.root, &sources.files, &sources.read_errors))
+}
+
+fn load_compilation(sources: &Sources) -> Arc<Compilation> {
+    let key = hash_sources(sources);
+    let slot = find_value::<PinnedSlot>(&key);
+    let pinned = slot.as_ref().and_then(|slot| slot.compilation.get().cloned());
+    let compilation = pinned.unwrap_or_else(|| {
+        get_or_compute(&key, || {
+            let compilation = check_sources(sources, false);
+            count_compilation(compilation.byte_count);
+            compilation
+        })
     });
-    extract_policy(&compilation, sources, is_submission)
+    slot.inspect(|slot| _ = slot.compilation.set(compilation.clone()));
+    compilation
+}
+
+fn compile_sources(sources: &Sources, is_submission: bool) -> Result<Policy, Diagnostics> {
+    extract_policy(&load_compilation(sources), sources, is_submission)
 }
 
 fn extract_policy(compilation: &Compilation, sources: &Sources, is_submission: bool) -> Result<Policy, Diagnostics> {

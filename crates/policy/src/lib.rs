@@ -73,7 +73,9 @@ mod weight;
 
 pub use algebra::{Algebra, AlgebraKind};
 pub use cancellation::{CancelOnDrop, Cancellation, Cancelled, poll_cancellation};
-pub use compile::{Analysis, Policy, Reference, analyze, compile, compile_submission, compile_uncached};
+pub use compile::{
+    Analysis, CompilationPin, Policy, Reference, analyze, compile, compile_submission, compile_uncached,
+};
 pub use diagnostic::{Diagnostic, DiagnosticReport, Diagnostics, RelatedSpan, Severity};
 pub use evaluate::{Context, Prohibition};
 pub use guard_index::GuardIndex;

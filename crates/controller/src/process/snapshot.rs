@@ -32,13 +32,17 @@ impl Snapshot {
     pub(super) fn resolve_edit(&self, edit: Edit) -> ApiResult<ResolvedEdit> {
         let history = HistoryReader { environment: &self.controller, state: &self.state };
         let merged = edit.merge_into(history, self.intent.version)?;
+        let policy = merged.policy.load_value()?.clone();
+        let pin = metaroute_policy::CompilationPin::new(&policy);
         let verdict = merged.prove_policy(history)?;
-        Ok(ResolvedEdit { policy: merged.policy.load_value()?.clone(), inventory: merged.inventory, verdict })
+        Ok(ResolvedEdit { policy, pin, inventory: merged.inventory, verdict })
     }
 }
 
 pub(super) struct ResolvedEdit {
     pub(super) policy: Arc<Sources>,
+    /// The plan of a job and the causes in its report need the compiled policy again.
+    pub(super) pin: metaroute_policy::CompilationPin,
     /// `None` keeps the snapshot's.
     pub(super) inventory: Option<Blob>,
     /// `passed` if a job may start.

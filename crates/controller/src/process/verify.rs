@@ -45,7 +45,7 @@ impl Controller {
             let (policy, inventory) =
                 (policy.map(|policy| Arc::new(policy).into()), network.map(|network| Arc::new(network).into()));
             let edit = Edit { author, policy, inventory, base, is_dry_run: true, ..Edit::default() };
-            let ResolvedEdit { policy, inventory, verdict: mut check, .. } =
+            let ResolvedEdit { policy, pin, inventory, verdict: mut check, .. } =
                 time_stage("leader: merge and diff", || snapshot.resolve_edit(edit))?;
             check.report.warnings.extend(file_warnings);
             if check.state != VerdictState::Passed {
@@ -67,13 +67,13 @@ impl Controller {
                 Some(text) => intent.parse_new_assertions(&text, &events)?,
                 None => intent.parse_assertions(None)?,
             };
-            Ok((check, Some(intent.plan_dry_run(policy, events, assertions, &overrides, sweep))))
+            Ok((check, Some((intent.plan_dry_run(policy, events, assertions, &overrides, sweep), pin))))
         };
         let plan_dry_run = || Ok(Timings::record(|| time_stage("leader: plan the job", plan_dry_run)));
         let (result, inner): (ApiResult<_>, _) = run_computation(plan_dry_run).await?;
         timings.add_stages("leader: queue", start, &inner);
         let (check, plan) = result?;
-        let Some(plan) = plan else { return Ok(Verdict { timings, ..check }) };
+        let Some((plan, _pin)) = plan else { return Ok(Verdict { timings, ..check }) };
         let (start, output) = (Instant::now(), self.run_slices(caller, &plan).await?);
         timings.add_stages("worker: queue and transfer", start, output.timings());
         let slice_timings = output.slice_timings().cloned();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use metaroute_api::{ApiError, ApiResult, ErrorKind, check_edited_policy, describe_incompatibility};
 use metaroute_merge::{CheckError, MergeVersions, SourceDiff, check_merge};
 use metaroute_network::Network;
-use metaroute_policy::{Policy, Sources};
+use metaroute_policy::{CompilationPin, Policy, Sources};
 use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
 
 use super::blame::blame_conflicts;
@@ -56,6 +56,8 @@ pub(crate) struct Resolution {
     /// What a commit must archive besides the record of the version.
     records: BTreeMap<String, Bytes>,
     edit: EditRecord,
+    /// The causes in the report of the dry run need the compiled policy again.
+    _pin: CompilationPin,
 }
 
 impl Resolution {
@@ -90,6 +92,7 @@ impl MergedEdit {
 
     /// As [`Self::prove_policy`] for a rollout.
     pub(crate) fn prove_rollout(&self, history: HistoryReader) -> ApiResult<Resolution> {
+        let pin = CompilationPin::new(self.policy.load_value()?);
         let (verdict, is_bad_input) = match self.prove_policy(history) {
             Err(error) if error.kind == ErrorKind::BadInput => {
                 (Verdict { reason: Some(error.message), ..self.summary.clone() }, true)
@@ -114,7 +117,7 @@ impl MergedEdit {
             }
         }
         let (inventory, edit) = (self.inventory.clone(), self.record.clone());
-        Ok(Resolution { source_hash, inventory, verdict, is_bad_input, records, edit })
+        Ok(Resolution { source_hash, inventory, verdict, is_bad_input, records, edit, _pin: pin })
     }
 
     /// Proves the merged policy and checks its merge. After a failure, the errors of the submitted policy come first.
