@@ -38,6 +38,10 @@ impl<'a> FileTable<'a> {
         self.sources.count_bytes()
     }
 
+    pub(crate) fn file_count(&self) -> usize {
+        self.files.len()
+    }
+
     pub(crate) fn get_key(&self, file: u32) -> &'a str {
         self.files.keys()[file as usize]
     }

@@ -33,6 +33,11 @@ pub struct Program {
 }
 
 impl Program {
+    /// Whether it spells each symbol as the cells of a network do.
+    pub(crate) fn has_normal_symbols(&self) -> bool {
+        self.symbols.iter().all(|symbol| metaroute_csv::normalize_unicode(symbol) == *symbol)
+    }
+
     /// Returns [`Self::symbols`] in the Unicode form of a network's cells. They stay distinct: of several spellings of one
     /// text, only the one that a cell matches gets that form. That is the normalized one, or else the last.
     pub fn list_normalized_symbols(&self) -> Vec<String> {

@@ -14,6 +14,7 @@ use crate::syntax::ast::{Expr, ExprKind, Verb};
 use crate::{ABSENT, Action, Comparison, ComponentKind, Condition, Diagnostic, Operand, Operation, Span};
 
 /// A branch of an `if`, with the tests in its condition.
+#[derive(Clone)]
 struct Branch(Condition, Action, BareTests);
 
 impl From<Branch> for (Condition, Action) {
@@ -86,8 +87,8 @@ impl<'a> Checker<'a> {
         });
         let otherwise = self.check_action(term.with_expression(otherwise), signature);
         self.present_operands.truncate(present_count);
-        let (otherwise, mut branches) = (otherwise?, branches?);
-        let tests = branches.iter_mut().map(|Branch(_, action, tests)| (std::mem::take(tests), &*action));
+        let (otherwise, branches) = (otherwise?, branches?);
+        let tests = branches.iter().map(|Branch(_, action, tests)| (tests, action));
         self.allow_lists.finish_branches(tests, &otherwise, self.component);
         Some(Action::build_first_match(branches, |branch| &branch.0, otherwise))
     }

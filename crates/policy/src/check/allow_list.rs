@@ -19,6 +19,7 @@ pub(super) enum BareItem {
 }
 
 /// A `prefix in LIST` whose list has a [`BareItem`].
+#[derive(Clone)]
 pub(super) struct BareTest {
     item: BareItem,
     list_span: Span,
@@ -76,15 +77,18 @@ impl AllowLists {
     /// Ends an `if` of `component`. Each branch is the tests of its condition, and its action.
     pub(super) fn finish_branches<'a>(
         &mut self,
-        branches: impl DoubleEndedIterator<Item = (BareTests, &'a Action)>,
+        branches: impl DoubleEndedIterator<Item = (&'a BareTests, &'a Action)> + Clone,
         otherwise: &Action,
         component: Option<ComponentId>,
     ) {
+        if branches.clone().all(|(tests, _)| tests.is_empty()) {
+            return;
+        }
         let mut is_filter = can_prohibit(otherwise);
         for (tests, action) in branches.rev() {
             is_filter = is_filter || can_prohibit(action);
             let is_denial = matches!(action, Action::Apply(Operation::Prohibit, _));
-            let admitting = tests.into_iter().filter(|test| test.is_negated || !is_denial);
+            let admitting = tests.iter().filter(|test| test.is_negated || !is_denial).cloned();
             self.candidates.extend(admitting.map(|test| (test, component.filter(|_| !is_filter))));
         }
     }

@@ -8,7 +8,6 @@ use super::outline::list_constructors;
 use super::trace::Event;
 use super::{Checker, Declared, Origin, Phase, Term, ValueType, suggest_name};
 use crate::compile::ModuleFile;
-use crate::ir::compute_fingerprint;
 use crate::load::FileKind;
 use crate::syntax::ast::{AttributeDeclaration, Definition, Name, Verb};
 use crate::{Attribute, AttributeId, AttributeSource, Diagnostic, Operand, Reference, Scope, Span};
@@ -26,9 +25,7 @@ impl<'a> Checker<'a> {
         self.definitions.reserve(parts.iter().map(|(_, part)| part.definitions.len()).sum());
         for &(origin, part) in &parts {
             crate::poll_cancellation();
-            part.definitions
-                .iter()
-                .for_each(|syntax| _ = self.declare_definition(self.locate_definition(syntax, origin)));
+            part.definitions.iter().for_each(|syntax| _ = self.declare_definition(Declared::new(syntax, origin)));
         }
         for &(origin, part) in &parts {
             part.attributes.iter().for_each(|attribute| _ = self.declare_attribute(attribute, origin));
@@ -49,15 +46,10 @@ impl<'a> Checker<'a> {
                 let diagnostic = Diagnostic::error(span, "a file declares exactly one policy");
                 self.diagnostics.push(diagnostic.with_related(first.get_name_span(), "first policy"));
             } else {
-                policy = Some(self.locate_definition(syntax, origin));
+                policy = Some(Declared::new(syntax, origin));
             }
         }
         policy
-    }
-
-    fn locate_definition(&self, syntax: &'a Definition, origin: Origin) -> Declared<'a> {
-        let fingerprint = compute_fingerprint(&(syntax.fingerprint, self.files.get_directory(origin.file)));
-        Declared { syntax, origin, span: origin.locate_span(syntax.span), fingerprint, is_used: false, is_small: false }
     }
 
     /// Records the imports of `root`, and the name of each of its definitions as a reference to itself.
@@ -69,7 +61,7 @@ impl<'a> Checker<'a> {
                 }
             }
             for syntax in part.definitions.iter().chain(&part.policies) {
-                let definition = self.locate_definition(syntax, origin);
+                let definition = Declared::new(syntax, origin);
                 self.add_reference(definition.to_reference(definition.get_name_span()));
             }
         }
@@ -77,7 +69,7 @@ impl<'a> Checker<'a> {
 
     fn declare_definition(&mut self, definition: Declared<'a>) -> Option<()> {
         let (Definition { name, parameters, .. }, span) = (definition.syntax, definition.get_name_span());
-        let first = self.definitions.entry(name.text.clone()).or_insert(definition).get_name_span();
+        let first = self.definitions.entry(&name.text).or_insert(definition).get_name_span();
         if first != span {
             return self.report_duplicate("definition", span, first);
         }

@@ -4,7 +4,8 @@ use smallvec::SmallVec;
 
 use super::Checker;
 use super::trace::Event;
-use crate::ir::Fingerprint;
+use crate::file_table::FileTable;
+use crate::ir::{Fingerprint, compute_fingerprint};
 use crate::limits::MAX_NESTING_DEPTH;
 use crate::syntax::Items;
 use crate::syntax::ast::{Call, Definition, Expr, ExprKind, RelativeSpan};
@@ -35,14 +36,21 @@ pub(super) struct Declared<'a> {
     pub syntax: &'a Definition,
     pub origin: Origin,
     pub span: Span,
-    /// Identifies its text, and the directory that its paths are relative to.
-    pub fingerprint: Fingerprint,
     pub is_used: bool,
     /// Its last use was too small for a trace.
     pub is_small: bool,
 }
 
 impl<'a> Declared<'a> {
+    pub(super) fn new(syntax: &'a Definition, origin: Origin) -> Self {
+        Self { syntax, origin, span: origin.locate_span(syntax.span), is_used: false, is_small: false }
+    }
+
+    /// Identifies its text, and the directory that its paths are relative to.
+    pub(super) fn compute_fingerprint(&self, files: &FileTable) -> Fingerprint {
+        compute_fingerprint(&(self.syntax.fingerprint, files.get_directory(self.origin.file)))
+    }
+
     pub(super) fn get_name_span(&self) -> Span {
         self.origin.locate_span(self.syntax.name.span)
     }
@@ -179,7 +187,7 @@ impl<'a> Checker<'a> {
     }
 
     fn find_definition(&mut self, name: &compact_str::CompactString) -> Option<DefinitionId> {
-        let id = self.definitions.get_index_of(name);
+        let id = self.definitions.get_index_of(name.as_str());
         if id.is_none() {
             self.tracer.log_event(Event::UndefinedName(name.clone()));
         }

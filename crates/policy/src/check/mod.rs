@@ -35,7 +35,6 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use compact_str::CompactString;
 use foldhash::{HashMap, HashSet};
 use indexmap::IndexMap;
 use itertools::Itertools;
@@ -97,7 +96,7 @@ struct Checker<'a> {
     data_files: HashMap<(u32, FileKind), Option<Arc<ParsedFile>>>,
     /// The optional attributes that the enclosing branches guarantee to have a value.
     present_operands: Vec<Operand>,
-    definitions: IndexMap<CompactString, Declared<'a>, foldhash::fast::RandomState>,
+    definitions: IndexMap<&'a str, Declared<'a>, foldhash::fast::RandomState>,
     frames: Vec<Frame<'a>>,
     /// The arguments of all frames.
     arguments: Vec<Term<'a>>,
@@ -135,6 +134,7 @@ pub(crate) fn check_modules(
 ) -> Compilation {
     let modules = Arc::new(modules);
     let mut checker = Checker::new(files, syntax_size, diagnostics, is_incomplete);
+    checker.tracer = Tracer::new(files, &modules);
     checker.references = records_references.then(HashSet::default);
     let declaration = checker.declare_modules(&modules);
     let algebra = declaration.and_then(|declaration| checker.check_algebra(declaration));
@@ -272,7 +272,7 @@ impl<'a> Checker<'a> {
             }
             _ => None,
         };
-        let definitions = self.definitions.keys().map(CompactString::as_str);
+        let definitions = self.definitions.keys().copied();
         let diagnostic = match name {
             Some(_) if self.is_incomplete => return None,
             Some((name, span)) => Diagnostic::error(span, format!("expected {expected}, found `{name}`"))

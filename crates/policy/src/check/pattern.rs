@@ -13,6 +13,7 @@ use crate::{ABSENT, Diagnostic, Domain, Operand, Span, Value};
 /// The rows with a literal pattern, and the result of the row `_`.
 pub(super) type Table<T> = (Vec<(Value, T)>, Option<T>);
 
+#[derive(Clone)]
 struct Pattern {
     /// `None` after an error. The inner `None` is the pattern `_`.
     value: Option<Option<Value>>,

@@ -4,7 +4,6 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
-use metaroute_csv::normalize_unicode;
 
 use super::invariant::find_invariant_member;
 use super::term_builder::Terms;
@@ -90,7 +89,7 @@ impl Declarations {
     fn from_program(program: Program) -> Self {
         Self {
             fingerprint: compute_fingerprint(&encode_declarations(&program)),
-            has_normal_symbols: program.symbols.iter().all(|symbol| normalize_unicode(symbol) == *symbol),
+            has_normal_symbols: program.has_normal_symbols(),
             program,
         }
     }

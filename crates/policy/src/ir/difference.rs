@@ -123,10 +123,8 @@ impl Guard {
         sites: &mut Vec<u32>,
         read_site: impl Fn(u32) -> R,
     ) {
-        // One pass for each conjunct has a short loop, and later passes visit few sites.
-        let mut pending = vec![(&self.condition, true)];
+        let (mut pending, mut conjuncts) = (vec![(&self.condition, true)], Vec::new());
         while let Some((term, result)) = pending.pop() {
-            poll_cancellation();
             match &term.kind {
                 ConditionKind::Not(operand) => pending.push((operand, !result)),
                 ConditionKind::Junction { is_conjunction, operands: List::Short(operands) }
@@ -134,6 +132,14 @@ impl Guard {
                 {
                     pending.extend(operands.iter().rev().map(|operand| (operand, result)))
                 }
+                _ => conjuncts.push((term, result)),
+            }
+        }
+        // One pass for each conjunct has a short loop. After a test for few values, later passes visit few sites.
+        conjuncts.sort_by_key(|(term, result)| !(matches!(term.kind, ConditionKind::In(..)) && *result));
+        for (term, result) in conjuncts {
+            poll_cancellation();
+            match &term.kind {
                 ConditionKind::In(operand, values) => sites.retain(|&site| {
                     values.binary_search(&Site::new(new, &read_site(site), None).read_value(*operand)).is_ok() == result
                 }),

@@ -12,6 +12,7 @@ pub(super) fn find_invariant_member(component: &Component) -> Option<AttributeId
         matches!(operation, &Operation::Remove(_) | &Operation::RemoveMatching(_) | &Operation::SetMembers(_))
     };
     let Operation::SetMembers(candidates) = originations.first()? else { return None };
+    candidates.iter().any(|member| matches!(member, Operand::Router(_))).then_some(())?;
     if component.absent.is_some() || list_operations(&component.extend, false).into_iter().any(can_remove) {
         return None;
     }

@@ -1,13 +1,14 @@
 //! Divides the long lists of a program into *runs* of items, and hashes each by what its terms would contain.
 //!
-//! This is the only pass over all the rules of an edited program. It allocates nothing for a rule and reads no term.
+//! This is the only pass over the lists of an edited program. It allocates nothing for a rule and reads no term.
 
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::mem::discriminant;
 use std::ops::Range;
 
-use foldhash::{HashMap, quality::FixedState};
+use foldhash::{HashMap, HashSet, quality::FixedState};
 
+use super::action_hashes::{ActionAddress, ActionHash, ActionHashes, get_address};
 use super::shared::{Fingerprint, Fingerprinter};
 use super::source_rules::{SourceProgram, SourceRule, SourceStep, list_branch_rules, list_steps};
 use super::term::RuleOrder;
@@ -19,6 +20,8 @@ use crate::{ABSENT, Action, ComponentKind, Condition, Operand, Operation, Value,
 const RUN_NODE_COUNT: usize = 128;
 /// A chunk has at least this many items, and on average twice as many.
 const MIN_CHUNK_LENGTH: usize = 512;
+/// The actions of a shorter list are hashed again instead of being looked up.
+const MIN_LOOKUP_LENGTH: usize = 32;
 /// Equal items may never have a boundary, so one is forced after this multiple of those.
 const MAX_EXCESS_FACTOR: usize = 8;
 
@@ -67,17 +70,34 @@ pub(super) struct RunFinder<'a> {
     /// For each list of at least [`MIN_INDEXED_COUNT`] items.
     pub(super) runs: HashMap<ListId, std::rc::Rc<[Run]>>,
     pub(super) rule_count: usize,
+    pub(super) action_hashes: ActionHashes,
+    /// The actions that were looked up, and so whose long lists are not in `runs`.
+    skipped_actions: HashSet<ActionAddress>,
+    long_list_count: usize,
 }
 
 impl<'a> RunFinder<'a> {
     pub(super) fn new(source: &'a SourceProgram<'a>) -> Self {
         let symbol_hashes =
             source.program.symbols.iter().map(|symbol| FixedState::default().hash_one(symbol) as u32).collect();
-        Self { source, symbol_hashes, has_symbols: false, runs: HashMap::default(), rule_count: 0 }
+        // A canary shares the nodes of its policy, but normalizes the symbols.
+        let action_hashes =
+            if source.program.has_normal_symbols() { ActionHashes::open() } else { ActionHashes::default() };
+        let (has_symbols, runs, rule_count, skipped_actions, long_list_count) = Default::default();
+        Self { source, symbol_hashes, has_symbols, runs, rule_count, action_hashes, skipped_actions, long_list_count }
     }
 
     pub(super) fn visit_action(&mut self, action: &Action) {
         self.hash_action(action, &mut ItemState::new());
+    }
+
+    /// Finds the runs of the lists in `action`, if [`Self::visit_action`] has skipped it.
+    pub(super) fn visit_skipped_action(&mut self, action: &Action) {
+        if get_address(action).is_some_and(|address| self.skipped_actions.contains(&address)) {
+            let rule_count = self.rule_count;
+            self.visit_action(action);
+            self.rule_count = rule_count;
+        }
     }
 
     pub(super) fn visit_rules(&mut self, id: ListId, rules: &[SourceRule]) {
@@ -118,6 +138,7 @@ impl<'a> RunFinder<'a> {
             }
         }
         state.node_count += MIN_INDEXED_COUNT + runs.len();
+        self.long_list_count += 1;
         self.runs.insert(id, runs.into());
     }
 
@@ -125,8 +146,41 @@ impl<'a> RunFinder<'a> {
         self.rule_count += rules.len();
         self.hash_list(id, rules, state, |finder, (condition, action), state| {
             finder.hash_condition(condition, state);
-            finder.hash_action(action, state);
+            finder.hash_listed_action(action, rules.len(), state);
         });
+    }
+
+    /// As [`Self::hash_action`], for an item of a list of `list_length`.
+    #[inline]
+    fn hash_listed_action(&mut self, action: &Action, list_length: usize, state: &mut ItemState) {
+        let Some(address) = get_address(action).filter(|_| list_length >= MIN_LOOKUP_LENGTH) else {
+            return self.hash_action(action, state);
+        };
+        let hash = match self.action_hashes.find_hash(address) {
+            Some(hash) => {
+                self.skipped_actions.extend(hash.has_long_list.then_some(address));
+                self.long_list_count += usize::from(hash.has_long_list);
+                self.rule_count += hash.rule_count as usize;
+                hash
+            }
+            None => {
+                let (mut own, rule_count, long_list_count) = (ItemState::new(), self.rule_count, self.long_list_count);
+                self.hash_action(action, &mut own);
+                let hash = ActionHash {
+                    content: own.content.to_fingerprint(),
+                    boundary_hash: own.boundary_hash,
+                    node_count: own.node_count,
+                    rule_count: (self.rule_count - rule_count) as u32,
+                    has_long_list: self.long_list_count > long_list_count,
+                };
+                self.action_hashes.insert_hash(action, hash);
+                hash
+            }
+        };
+        // No action has this discriminant.
+        (usize::MAX, hash.content).hash(&mut state.content);
+        state.boundary_hash = state.boundary_hash.wrapping_add(hash.boundary_hash);
+        state.node_count += hash.node_count;
     }
 
     fn hash_action(&mut self, action: &Action, state: &mut ItemState) {
@@ -145,7 +199,7 @@ impl<'a> RunFinder<'a> {
                         &Condition::Compare(*operand, crate::Comparison::Equal, Operand::Constant(*value)),
                         state,
                     );
-                    finder.hash_action(action, state);
+                    finder.hash_listed_action(action, arms.len(), state);
                 });
                 default.is_some().hash(&mut state.content);
                 default.iter().for_each(|default| self.hash_action(default, state));

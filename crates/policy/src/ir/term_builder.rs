@@ -55,6 +55,7 @@ impl Terms {
         let (rules, keep) = (list_denial_rules(program), builder.build_operation(&Operation::Keep));
         builder.finder.visit_rules(identify_list(ListKind::Rules(RuleOrder::Any), program), &rules);
         parts.push(builder.build_rules(RuleOrder::Any, program, &rules, keep));
+        builder.finder.action_hashes.close();
         Self { parts, originations, rule_count: builder.finder.rule_count }
     }
 }
@@ -163,6 +164,7 @@ impl TermBuilder<'_> {
 
     fn build_action(&mut self, action: &Action) -> ActionTerm {
         poll_cancellation();
+        self.finder.visit_skipped_action(action);
         let identify_rules = |order| identify_list(ListKind::Rules(order), action);
         match action {
             Action::If { branches, otherwise } => {

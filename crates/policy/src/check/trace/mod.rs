@@ -8,6 +8,7 @@
 //! So each read of the checker's state by a rule must be in the key of a unit or be logged as an [`Event`], and each write
 //! must be in [`Trace`].
 
+mod placement;
 mod record;
 mod relocation;
 mod replay;
@@ -24,6 +25,8 @@ use super::allow_list::AllowLists;
 use super::expand::{DefinitionId, FrameId};
 use super::prefix::ListCharge;
 use super::{Checker, Term};
+use crate::compile::ModuleFile;
+use crate::file_table::FileTable;
 use crate::ir::{Fingerprint, Fingerprinter, compute_fingerprint};
 use crate::load::FileKind;
 use crate::parsed_files::ParsedFile;
@@ -31,12 +34,15 @@ use crate::syntax::ast::RelativeSpan;
 use crate::syntax::{Items, SyntaxSize, hash_range};
 use crate::weak_cache::{Retained, find_value};
 use crate::{AttributeId, ComponentKind, Domain, Operand, PrefixList, PrefixListId, Span, Value};
+use placement::Placement;
 pub(super) use relocation::Relocate;
 
 /// A smaller definition is checked about as fast as it would be replayed.
 const MIN_DEFINITION_STEP_COUNT: usize = 192;
 /// A unit with more events gets no trace. The units within it do.
 const MAX_EVENT_COUNT: usize = 1 << 13;
+/// The number of traces that one unit can have. A version that changes what the unit reads must not displace the deployed one.
+const SLOT_COUNT: usize = 3;
 /// The part of a call that tells the units in its frame from those of other calls.
 const HASHED_CALL_BYTES: usize = 256;
 
@@ -47,6 +53,8 @@ pub(super) enum Event {
     /// The index is that of the parameter.
     Argument(FrameId, usize),
     File(u32, FileKind),
+    /// All that a replayed trace has read, except its arguments.
+    Replay(Arc<Reads>),
     RouterName(Span),
     Symbol(Value, Option<AttributeId>, Span),
     /// It has the list if the program's has another name.
@@ -74,9 +82,26 @@ pub(super) struct Tracer {
     argument_fingerprints: HashMap<Span, Fingerprint>,
     /// The traces and lists that this version has.
     pub retained: Vec<Retained>,
+    /// For each file, a hash of its path, its text and whether its definitions are declared.
+    file_stamps: Vec<u64>,
+    root_file: u32,
 }
 
 impl Tracer {
+    /// `modules[0]` is the root file.
+    pub(super) fn new(files: &FileTable, modules: &[ModuleFile]) -> Self {
+        let mut is_module = vec![false; files.file_count()];
+        modules.iter().for_each(|module| is_module[module.0 as usize] = true);
+        let compute_stamp = |(file, is_module)| {
+            compute_fingerprint(&(files.get_key(file), files.get_file_text(file), is_module)) as u64
+        };
+        Self {
+            file_stamps: (0..).zip(is_module).map(compute_stamp).collect(),
+            root_file: modules[0].0,
+            ..Self::default()
+        }
+    }
+
     #[inline]
     pub(super) fn log_event(&mut self, event: Event) {
         if self.events.len() == MAX_EVENT_COUNT {
@@ -87,15 +112,13 @@ impl Tracer {
     }
 }
 
-/// The *regions* of a trace are the text of its unit, of its `definitions` and of its `arguments`. The `file` of a span in it
-/// is the index of a region, and its offsets count from the start of that.
+/// The *regions* of a trace are the text of its unit, of its definitions and of its `arguments`. Outside `placement`, the `file`
+/// of a span is the index of a region, and its offsets count from the start of that.
 struct Trace<T> {
-    /// Those of its last use, whose ids the next one is likely to have.
-    results: Mutex<Arc<NumberedResults<T>>>,
-    definitions: Vec<(CompactString, Fingerprint)>,
-    undefined_names: Vec<CompactString>,
+    /// That of its last use, which the next one is likely to have.
+    placement: Mutex<Arc<Placement<T>>>,
+    reads: Arc<Reads>,
     arguments: Vec<ArgumentUse>,
-    files: Vec<FileUse>,
     /// The first use of `router.name`, of each quoted symbol with each attribute, and of each list.
     router_name: Option<Span>,
     symbols: Vec<(CompactString, Option<AttributeId>, Span)>,
@@ -110,11 +133,11 @@ struct Trace<T> {
     _retained: Vec<Retained>,
 }
 
-/// The results of a trace in a program that has these ids for its `symbols` and `lists`.
-struct NumberedResults<T> {
-    items: Vec<T>,
-    symbol_ids: Vec<Value>,
-    list_ids: Vec<PrefixListId>,
+/// The names and files that a unit has looked up.
+pub(super) struct Reads {
+    definitions: Vec<(CompactString, Fingerprint)>,
+    undefined_names: Vec<CompactString>,
+    files: Vec<FileUse>,
 }
 
 /// An argument of a call around the unit.
@@ -187,7 +210,7 @@ impl<'a> Checker<'a> {
         let (definition, initial_count, mut results) =
             (self.definitions[id], self.tracer.step_count, Vec::with_capacity(1));
         let unit = Unit { span: definition.span, frame: term.frame, min_step_count: MIN_DEFINITION_STEP_COUNT };
-        self.check_unit(unit, definition.fingerprint, &mut results, |checker, results| {
+        self.check_unit(unit, definition.compute_fingerprint(self.files), &mut results, |checker, results| {
             check(checker).map(|result| results.push(result)).is_some()
         });
         self.definitions[id].is_small = self.tracer.step_count - initial_count < MIN_DEFINITION_STEP_COUNT;
@@ -216,9 +239,15 @@ impl<'a> Checker<'a> {
             self.component,
             &self.present_operands,
         ));
-        if find_value(&key).and_then(|trace| self.replay_trace(trace, unit, results)).is_some() {
-            return;
+        let mut free_slot = None;
+        for slot in 0..SLOT_COUNT {
+            match find_value(&(key, slot)).map(|trace| self.replay_trace(trace, unit, results)) {
+                Some(Some(())) => return,
+                Some(None) => {}
+                None => _ = free_slot.get_or_insert(slot),
+            }
         }
+        let key = (key, free_slot.unwrap_or(SLOT_COUNT - 1));
         let (start, initial_count) = (self.start_unit(), results.len());
         let is_success = check(self, results);
         self.finish_unit(start, unit, key, is_success.then(|| &results[initial_count..]));

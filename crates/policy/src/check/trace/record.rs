@@ -6,13 +6,14 @@ use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexSet;
 use itertools::Itertools;
 
+use super::placement::{Placement, RegionIndex};
 use super::relocation::Relocation;
-use super::{ArgumentUse, Checker, Event, FileUse, NumberedResults, Relocate, Trace, Unit};
+use super::{ArgumentUse, Checker, Event, FileUse, Reads, Relocate, Trace, Unit};
+use crate::Value;
 use crate::ir::Fingerprint;
 use crate::weak_cache::insert_value;
-use crate::{Span, Value};
 
-/// A trace copies the results of those within it, which must have at most this many steps for each that it saves.
+/// A trace copies the reads of those within it, which must have at most this many steps for each that it saves.
 const MAX_COPY_RATIO: usize = 16;
 
 /// The state of the checker before a unit.
@@ -54,7 +55,7 @@ impl Checker<'_> {
         &mut self,
         start: UnitStart,
         unit: Unit,
-        key: Fingerprint,
+        key: (Fingerprint, usize),
         results: Option<&[T]>,
     ) {
         let step_count = self.tracer.step_count - start.step_count;
@@ -84,6 +85,15 @@ impl Checker<'_> {
                 Event::UndefinedName(ref name) => _ = undefined_names.insert(name.clone()),
                 Event::Argument(frame, index) if frame < start.frame_count => _ = arguments.insert((frame, index)),
                 Event::File(file, kind) => _ = files.insert((file, kind)),
+                Event::Replay(ref reads) => {
+                    for (name, _) in &reads.definitions {
+                        definitions.insert(self.definitions.get_index_of(name.as_str())?);
+                    }
+                    for used in &reads.files {
+                        files.insert((self.files.find_file(&used.key)?, used.kind));
+                    }
+                    undefined_names.extend(reads.undefined_names.iter().cloned());
+                }
                 Event::RouterName(span) => _ = router_name.get_or_insert(span),
                 Event::Symbol(symbol, attribute, span) if symbol_uses.insert((symbol, attribute)) => {
                     symbols.push((symbol, attribute, span));
@@ -105,21 +115,9 @@ impl Checker<'_> {
             Some(ArgumentUse { frame_index, parameter_index, fingerprint })
         };
         let arguments = arguments.into_iter().map(describe_argument).collect::<Option<_>>()?;
-        let regions = regions.into_iter().zip(0..).sorted_unstable().collect_vec();
-        // A span in two regions could move with either.
-        if regions
-            .iter()
-            .tuple_windows()
-            .any(|((first, _), (next, _))| first.file == next.file && first.end > next.start)
-        {
-            return None;
-        }
-        let map_span = |span: Span| {
-            let count = regions.partition_point(|(region, _)| (region.file, region.start) <= (span.file, span.start));
-            let (region, index) = regions[count - 1];
-            assert!(region.contains(span), "the checker has read {span:?} without an event");
-            Span { file: index, start: span.start - region.start, end: span.end - region.start }
-        };
+        let index = RegionIndex::new(&regions)?;
+        let map_span = |span| index.to_relative(span);
+        let sites = self.create_sites(regions, files.iter().map(|&(file, _)| file).collect());
         let retained = self.tracer.retained.drain(start.retained_count..).collect();
         let describe_file = |(file, kind)| {
             let (parsed, fingerprint) =
@@ -131,17 +129,20 @@ impl Checker<'_> {
         };
         let relocation = Relocation::new(self, map_span);
         let symbol_ids = symbols.iter().map(|&(id, ..)| id).collect();
-        let results = NumberedResults { items: relocation.map_results(results).collect(), symbol_ids, list_ids };
+        let placement = Placement { items: results.to_vec().into(), sites, symbol_ids, list_ids };
+        let describe_definition = |id| {
+            let (&name, definition) = self.definitions.get_index(id).expect("the id is that of a definition");
+            (name.into(), definition.compute_fingerprint(self.files))
+        };
         lists.shrink_to_fit();
         Some(Trace {
-            results: Arc::new(results).into(),
-            definitions: definitions
-                .iter()
-                .map(|&id| (self.definitions.keys()[id].clone(), self.definitions[id].fingerprint))
-                .collect(),
-            undefined_names: undefined_names.into_iter().collect(),
+            placement: Arc::new(placement).into(),
+            reads: Arc::new(Reads {
+                definitions: definitions.into_iter().map(describe_definition).collect(),
+                undefined_names: undefined_names.into_iter().collect(),
+                files: files.into_iter().map(describe_file).collect(),
+            }),
             arguments,
-            files: files.into_iter().map(describe_file).collect(),
             router_name: router_name.map(map_span),
             symbols: symbols.iter().map(describe_symbol).collect(),
             lists,

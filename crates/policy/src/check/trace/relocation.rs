@@ -1,4 +1,4 @@
-//! Converts results between the numbering of a program and that of a trace.
+//! Converts results to the ids and positions of another version.
 
 use foldhash::HashMap;
 
@@ -8,7 +8,7 @@ use crate::renumbering::Renumbering;
 use crate::{Action, Attribute, AttributeId, ComponentId, ComponentKind, Condition, Denial, PrefixListId, Span, Value};
 
 /// The result of checking an item or a definition.
-pub(in crate::check) trait Relocate: Sized + Send + Sync + 'static {
+pub(in crate::check) trait Relocate: Clone + Send + Sync + 'static {
     /// `has_symbols` says whether the weights of the current component consist of symbols.
     fn relocate(&self, renumbering: &impl Renumbering, has_symbols: bool) -> Self;
 }

@@ -6,11 +6,11 @@ use foldhash::HashMap;
 use itertools::Itertools;
 
 use super::super::prefix::MAX_UNCHARGED_SIZE;
+use super::placement::{Placement, RegionIndex, Sites};
 use super::relocation::Relocation;
-use super::{Checker, Event, NumberedResults, Relocate, Trace, Unit};
+use super::{Checker, Event, Relocate, Trace, Unit};
 use crate::limits::MAX_NESTING_DEPTH;
-use crate::renumbering::Renumbering;
-use crate::{Span, Value, poll_cancellation};
+use crate::{PrefixListId, Value, poll_cancellation};
 
 impl Checker<'_> {
     /// Appends to `results`. Changes nothing and fails if `trace` is outdated, or if checking the unit may reach a limit.
@@ -27,11 +27,10 @@ impl Checker<'_> {
         let is_within_limits =
             self.expanded_size + max_size <= self.max_expanded_size && self.depth + trace.depth <= MAX_NESTING_DEPTH;
         (is_within_limits && !self.is_aborted && !self.diagnostics.is_full()).then_some(())?;
-        let regions = self.repeat_reads(&trace, unit)?;
-        let map_span = |span: Span| {
-            let Span { file, start, .. } = regions[span.file as usize];
-            Span { file, start: start + span.start, end: start + span.end }
-        };
+        let last = trace.placement.lock().expect("no thread panics while it has the lock").clone();
+        let sites = self.find_sites(&trace, unit, &last.sites)?;
+        self.repeat_reads(&trace, unit, &sites)?;
+        let map_span = |span| sites.to_absolute(span);
         trace.router_name.into_iter().for_each(|span| self.use_router_name(map_span(span)));
         let symbols = trace
             .symbols
@@ -40,7 +39,7 @@ impl Checker<'_> {
             .collect_vec();
         let lists = trace.lists.iter().map(|(list, charge)| self.add_prefix_list(list, *charge)).collect_vec();
         let relocation = Relocation::new(self, map_span);
-        results.extend(relocation.map_results(&self.renumber_results(&trace, symbols, lists).items));
+        results.extend_from_slice(&self.place_results(&trace, &last, &sites, symbols, lists));
         let tests = &trace.allow_lists;
         let tests = relocation.map_allow_lists(&tests.pending, &tests.candidates, tests.tested_components);
         self.allow_lists.pending.extend(tests.pending);
@@ -56,55 +55,56 @@ impl Checker<'_> {
         Some(())
     }
 
-    fn renumber_results<T: Relocate>(
+    /// Returns the results of `trace` in this program. They are the `last` ones unless a position or an id differs.
+    fn place_results<T: Relocate>(
         &self,
         trace: &Trace<T>,
+        last: &Placement<T>,
+        sites: &Arc<Sites>,
         symbol_ids: Vec<Value>,
-        list_ids: Vec<usize>,
-    ) -> Arc<NumberedResults<T>> {
-        let mut results = trace.results.lock().expect("renumbering does not panic");
-        let mut relocation = Relocation::new(self, std::convert::identity);
-        relocation.symbols = list_changed_ids(&results.symbol_ids, &symbol_ids);
-        relocation.lists = list_changed_ids(&results.list_ids, &list_ids);
-        if !relocation.keeps_ids() {
-            let items = relocation.map_results(&results.items).collect();
-            *results = Arc::new(NumberedResults { items, symbol_ids, list_ids });
+        list_ids: Vec<PrefixListId>,
+    ) -> Arc<Vec<T>> {
+        let has_same_ids = last.symbol_ids == symbol_ids && last.list_ids == list_ids;
+        let items = if has_same_ids && Arc::ptr_eq(&last.sites, sites) {
+            return last.items.clone();
+        } else if has_same_ids && last.sites.regions == sites.regions {
+            last.items.clone()
+        } else {
+            let index = RegionIndex::new(&last.sites.regions).expect("the regions of a placement do not overlap");
+            let mut relocation = Relocation::new(self, |span| sites.to_absolute(index.to_relative(span)));
+            relocation.symbols = list_changed_ids(&last.symbol_ids, &symbol_ids);
+            relocation.lists = list_changed_ids(&last.list_ids, &list_ids);
+            Arc::new(relocation.map_results(&last.items).collect())
+        };
+        if RegionIndex::new(&sites.regions).is_some() {
+            let placement = Arc::new(Placement { items: items.clone(), sites: sites.clone(), symbol_ids, list_ids });
+            *trace.placement.lock().expect("no thread panics while it has the lock") = placement;
         }
-        results.clone()
+        items
     }
 
-    /// Returns the regions of `trace`. Changes nothing and fails unless all that it has read is unchanged.
-    fn repeat_reads<T>(&mut self, trace: &Trace<T>, unit: Unit) -> Option<Vec<Span>> {
-        (!trace.undefined_names.iter().any(|name| self.definitions.contains_key(name))).then_some(())?;
-        let (mut regions, mut events, mut syntax_size) = (vec![unit.span], Vec::new(), self.syntax_size);
-        for (name, fingerprint) in &trace.definitions {
-            let (id, _, definition) =
-                self.definitions.get_full(name).filter(|found| found.2.fingerprint == *fingerprint)?;
-            regions.push(definition.span);
-            events.push(Event::Definition(id));
+    /// Has the effects that the reads of `trace` had. Changes nothing and fails if its files exceed a limit.
+    fn repeat_reads<T>(&mut self, trace: &Trace<T>, unit: Unit, sites: &Sites) -> Option<()> {
+        let (reads, mut syntax_size) = (&trace.reads, self.syntax_size);
+        let files = sites.data_files.iter().zip(&reads.files).map(|(&file, used)| ((file, used.kind), used.size));
+        files
+            .clone()
+            .all(|(key, size)| self.data_files.contains_key(&key) || syntax_size.try_add(size))
+            .then_some(())?;
+        self.syntax_size = syntax_size;
+        files.for_each(|(key, _)| _ = self.data_files.entry(key).or_default());
+        // Only a definition of the root file is reported if it is unused.
+        for (region, (name, _)) in sites.regions[1..].iter().zip(&reads.definitions) {
+            if region.file == self.tracer.root_file {
+                self.definitions[name.as_str()].is_used = true;
+            }
         }
         for argument in &trace.arguments {
-            let frame = self.list_frames(unit.frame).nth(argument.frame_index)?;
-            let (span, fingerprint) = self.identify_argument(frame, argument.parameter_index);
-            (fingerprint == argument.fingerprint).then(|| regions.push(span))?;
-            events.push(Event::Argument(frame, argument.parameter_index));
+            let frame = self.list_frames(unit.frame).nth(argument.frame_index).expect("the argument has a site");
+            self.tracer.log_event(Event::Argument(frame, argument.parameter_index));
         }
-        for used in &trace.files {
-            let file = self.files.find_file(&used.key)?;
-            let is_valid = self.files.get_file_text(file).fingerprint() == used.fingerprint
-                && (self.data_files.contains_key(&(file, used.kind)) || syntax_size.try_add(used.size));
-            is_valid.then(|| events.push(Event::File(file, used.kind)))?;
-        }
-        self.syntax_size = syntax_size;
-        for event in events.into_iter().chain(trace.undefined_names.iter().cloned().map(Event::UndefinedName)) {
-            match event {
-                Event::Definition(id) => self.definitions[id].is_used = true,
-                Event::File(file, kind) => _ = self.data_files.entry((file, kind)).or_default(),
-                _ => {}
-            }
-            self.tracer.log_event(event);
-        }
-        Some(regions)
+        self.tracer.log_event(Event::Replay(reads.clone()));
+        Some(())
     }
 }
 
