@@ -1,16 +1,19 @@
 //! Explains one route: each candidate, why it lost, and where a prohibited destination was stopped.
 
 use crate::error::{AnalysisError, Result};
+use crate::forwarding::{Origin, find_owner};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
 use crate::replay::PathEvaluator;
 use crate::routes::trace_packet;
 use crate::slice::list_origin_routers;
-use crate::{Candidate, CandidateOutcome, ExplainQuery, Explanation, ForwardingMatch, Lookup, RouteStatus};
+use crate::{
+    Candidate, CandidateOutcome, ExplainQuery, Explanation, ForwardingMatch, Lookup, PacketOutcome, RouteStatus,
+};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Table};
-use metaroute_network::{ArcId, DestinationId, RouterId};
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_policy::{Program, Weight};
 use metaroute_selector::{find_covering_destinations, find_prefixes_within};
 use std::{
@@ -71,6 +74,10 @@ fn build_explanation(
         path: Vec::new(),
         forwarding_address,
         forwarding_path: hops.iter().map(|&(router, _)| get_name(router)).collect(),
+        forwarding_outcome: hops
+            .last()
+            .and_then(|&end| find_outcome(network, &packet_matches, end))
+            .unwrap_or(PacketOutcome::Dropped),
         forwarding_matches: forwarding_matches.collect(),
         prohibited_longer_matches: found.prohibited_longer_matches,
         origins: Vec::new(),
@@ -102,6 +109,21 @@ fn build_explanation(
         }
     }
     Ok(explanation)
+}
+
+/// Returns the outcome of a packet that has `matches`, longest first, if it ends at an origination of `endpoint`.
+fn find_outcome(
+    network: &Network,
+    matches: &[DestinationId],
+    (endpoint, found): (RouterId, Option<DestinationId>),
+) -> Option<PacketOutcome> {
+    let list_origins = |source: &Network, id| {
+        source.get_originations(id).iter().map(|&entry| Origin::new(source, entry)).collect_vec()
+    };
+    let origin = list_origins(network, found?).into_iter().find(|origin| origin.router == endpoint)?;
+    let owner = find_owner([&network.without_events(), network], matches.iter().copied())
+        .map(|(source, id)| list_origins(source, id))?;
+    Some(origin.find_outcome(found != matches.first().copied(), &owner))
 }
 
 /// Returns the lowest address of `block` that none of `sorted_prefixes`, which are within `block`, contains.

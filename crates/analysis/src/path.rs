@@ -11,22 +11,33 @@ pub(crate) struct Path {
 }
 
 impl Path {
-    /// Follows the selections from `router`; `None` if it has no route. Terminates on a forwarding loop too.
+    /// Follows the selections from `router`; `None` if it has no route.
     pub(crate) fn trace(
         network: &Network,
         router: RouterId,
         get_selection: impl Fn(RouterId) -> Selection,
     ) -> Option<Self> {
-        let get_next_arc = |router| get_arc(get_selection(router));
-        let arcs = std::iter::successors(get_next_arc(router), |&arc| get_next_arc(network.get_sender(arc)));
         (get_selection(router) != Selection::Prohibited)
-            .then(|| Self { router, arcs: arcs.take(network.router_count()).collect() })
+            .then(|| Self { router, arcs: follow_selections(network, router, get_selection).collect() })
     }
 
     /// Returns the routers from `router` to the origin.
     pub(crate) fn list_routers(&self, network: &Network) -> impl DoubleEndedIterator<Item = RouterId> {
         std::iter::once(self.router).chain(self.arcs.iter().map(|&arc| network.get_sender(arc)))
     }
+}
+
+/// Returns the arcs that the routers select, from `router` on. It ends on a loop too, which only a table that fails the
+/// audit has.
+#[inline]
+pub(crate) fn follow_selections(
+    network: &Network,
+    router: RouterId,
+    get_selection: impl Fn(RouterId) -> Selection,
+) -> impl Iterator<Item = ArcId> {
+    let first = get_arc(get_selection(router));
+    std::iter::successors(first, move |&arc| get_arc(get_selection(network.get_sender(arc))))
+        .take(network.router_count())
 }
 
 /// Returns the router names of `path`; none if there is no route.

@@ -229,6 +229,7 @@ type Explanation = {
   path: string[];
   forwarding_address: string;
   forwarding_path: string[];
+  forwarding_outcome: "delivered" | "discarded" | "dropped";
   forwarding_matches: { router: string; prefix: string }[];
   prohibited_longer_matches: string[];
   origins: string[];

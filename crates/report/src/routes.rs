@@ -47,6 +47,8 @@ pub struct Explanation {
     pub forwarding_address: IpAddr,
     /// The routers that a packet to `forwarding_address` visits. It is `router` alone if that drops the packet.
     pub forwarding_path: Vec<String>,
+    /// What happens to that packet at the last of those routers.
+    pub forwarding_outcome: PacketOutcome,
     /// The match at `router`, then each change of the match along `forwarding_path`; empty if the packet is dropped.
     pub forwarding_matches: Vec<ForwardingMatch>,
     /// For a lookup of anything but a destination: longer matches that are prohibited at `router`.
@@ -64,6 +66,19 @@ pub struct Explanation {
     /// If only failures leave `router` without a route: a best path with every link and router up.
     #[serde(default)]
     pub path_without_failures: Vec<String>,
+}
+
+/// What happens to a packet. Assertions, the diff, traffic and sweeps all use it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum PacketOutcome {
+    /// It ends at a router of its owner, or at a covering origination that hands it to its owner outside the network.
+    Delivered,
+    /// It ends at any other covering origination, such as an aggregate.
+    Discarded,
+    /// It ends at a router that has no match, or at an origination of its own prefix that is not its owner's.
+    Dropped,
 }
 
 /// The longest destination that contains a packet's address and that `router` has a route to.

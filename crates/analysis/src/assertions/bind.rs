@@ -1,20 +1,21 @@
 //! Resolves the names in assertions on one state of the network.
 
+use super::binding::Binding;
 use super::check::{BoundSet, Check, Checks, Test};
 use super::measure::{
     Measure, SEQUENCE_LIMIT, Triggers, UNKNOWN_SUM, find_mixed_arcs, read_costs, read_valley_triggers,
 };
 use super::selection::SelectionIndex;
-use super::transit::Avoidance;
+use super::transit::{Avoidance, RouterSet};
 use super::{Assertion, Assertions, Rule};
 use crate::failures::list_missing_groups;
 use crate::forwarding::Owners;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::{ArcId, DEMANDS_FILE, Network, RouterId};
 use metaroute_policy::PrefixList;
 use metaroute_selector::PrefixTree;
-use metaroute_selector::{PrefixItem, RouterIndex, RouterSelector, RouterTable, VersionRule};
+use metaroute_selector::{RouterIndex, RouterSelector, RouterTable, VersionRule};
 use std::sync::{Arc, LazyLock};
 
 const DELAY_COLUMN: &str = "delay_us";
@@ -28,34 +29,6 @@ static LEAK_ASSERTION: LazyLock<Assertion> = LazyLock::new(|| Assertion {
     prefixes: None,
 });
 
-/// What an assertion names and the network lacks. Its checks apply to the rest.
-pub(super) struct Binding {
-    /// Each describes an unknown value of a router selector, or a missing column or file.
-    errors: Vec<String>,
-    /// Describes one of the links that lack the column that the assertion reads.
-    link_error: Option<String>,
-    pub(super) unmatched_items: Vec<PrefixItem>,
-    pub(super) fallback_warning: Option<String>,
-}
-
-impl Binding {
-    /// Returns the first error that `other` lacks, and the first that it has too.
-    pub(super) fn partition_errors(&self, other: &Self) -> [Option<String>; 2] {
-        let other_errors: HashSet<_> = other.errors.iter().collect();
-        [false, true].map(|is_shared| {
-            let link_error = self.link_error.as_ref().filter(|_| other.link_error.is_some() == is_shared);
-            self.errors.iter().find(|error| other_errors.contains(error) == is_shared).or(link_error).cloned()
-        })
-    }
-
-    /// Describes the first error or unmatched item that `other` has too.
-    pub(super) fn find_shared_error(&self, other: &Self) -> Option<String> {
-        let [_, error] = self.partition_errors(other);
-        let item = self.unmatched_items.iter().find(|item| other.unmatched_items.binary_search(item).is_ok());
-        error.or(item.map(|item| item.describe_mismatch()))
-    }
-}
-
 /// Identifies the measures that checks share.
 #[derive(PartialEq, Eq, Hash)]
 enum MeasureKey<'a> {
@@ -66,9 +39,6 @@ enum MeasureKey<'a> {
 
 /// A value, and an error message for each thing that it depends on and the network lacks.
 type Resolved<T> = (T, Vec<String>);
-
-/// Whether each router is in a set, and those that are.
-pub(super) type RouterSet = (Arc<[bool]>, Arc<[RouterId]>);
 
 struct Binder<'a> {
     network: &'a Network,

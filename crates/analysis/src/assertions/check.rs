@@ -1,15 +1,15 @@
 //! Tests the paths of one prefix against the assertions.
 
 use super::IncreaseLimit;
-use super::bind::Binding;
+use super::binding::Binding;
 use super::fallback::Fallback;
-use super::measure::{Measure, SEQUENCE_LIMIT, UNKNOWN_SUM, merge_costs};
+use super::measure::{Measure, SEQUENCE_LIMIT};
 use super::selection::SelectionIndex;
 use super::transit::Avoidance;
 use crate::forwarding::{Forwarding, Owners, PathForest};
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
-use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use metaroute_network::{DestinationId, RouterId};
 use metaroute_policy::PrefixList;
 use metaroute_selector::ColumnTypes;
 use metaroute_selector::PrefixTree;
@@ -210,26 +210,6 @@ impl Checks {
     /// Sets the value of each path of `forest` to that of the measure at `index`.
     pub(crate) fn measure_paths(&self, index: usize, forwarding: &Forwarding, forest: &mut PathForest) {
         self.measures[index].0.measure_paths(&self.measure_mixed_arcs[index], forwarding, forest);
-    }
-
-    /// Returns the value on `arcs` of the measure at `index`, which must be a sum.
-    pub(crate) fn sum_arcs(&self, index: usize, forwarding: &Forwarding, arcs: &[ArcId]) -> u64 {
-        let Measure::Sum(costs) = &self.measures[index].0 else { unreachable!("the measure at {index} is no sum") };
-        arcs.iter().fold(0, |sum, &arc| sum.saturating_add(merge_costs(costs, &forwarding.list_members(arc))))
-    }
-
-    /// Returns whether the arcs of `old` and `new` join the same routers, and `new` is known to add no more than `old` to the
-    /// sum at `index`.
-    pub(crate) fn is_bounded_by_parallel_arc(
-        index: usize,
-        old: (&Self, &Network, ArcId),
-        new: (&Self, &Network, ArcId),
-    ) -> bool {
-        let [(old_ends, old_cost), (ends, cost)] = [old, new].map(|(checks, network, arc)| {
-            let ends = [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
-            (ends, checks.measures[index].0.encode_arc(arc))
-        });
-        ends == old_ends && cost <= old_cost && old_cost < UNKNOWN_SUM
     }
 
     /// Returns whether the check at `index` applies to `destination`.

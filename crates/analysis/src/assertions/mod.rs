@@ -2,10 +2,12 @@
 
 mod alternatives;
 mod bind;
+mod binding;
 mod check;
 mod difference;
 
 mod fallback;
+mod increase;
 mod lanes;
 mod measure;
 mod outcomes;
@@ -21,6 +23,7 @@ use crate::Allowance;
 use crate::error::{AnalysisError, Result};
 pub(crate) use check::{Check, CheckResults, Checks, Margins, Violation};
 pub(crate) use difference::CheckDifference;
+pub(crate) use increase::SumComparison;
 pub(crate) use lanes::{LaneChecker, LaneViolations};
 pub(crate) use measure::UNKNOWN_SUM;
 use metaroute_network::{Network, hash_text, list_content_lines};
@@ -99,15 +102,6 @@ pub(crate) const ROUNDING_MARGIN: f64 = 1.0 + 1e-14;
 pub(crate) enum IncreaseLimit {
     Absolute(u64),
     Percent(f64),
-}
-
-impl IncreaseLimit {
-    pub(crate) fn is_exceeded(self, [old, new]: [u64; 2]) -> bool {
-        match (self, new.saturating_sub(old)) {
-            (Self::Absolute(limit), increase) => increase > limit,
-            (Self::Percent(limit), increase) => 100.0 * increase as f64 > limit * old as f64 * ROUNDING_MARGIN,
-        }
-    }
 }
 
 impl Assertion {

@@ -1,6 +1,6 @@
 //! The mergeable counts of violations, and their conversion to results.
 
-use super::bind::Binding;
+use super::binding::Binding;
 use super::{Assertion, Assertions, Check, Checks, Rule, UNKNOWN_SUM};
 use crate::AssertionResult;
 use crate::gate::{FindingCounter, StateFinding, Subject};

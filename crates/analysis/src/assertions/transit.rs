@@ -1,7 +1,7 @@
 //! `avoid`: the paths that enter a set of routers and leave it again.
 
 use super::alternatives::AlternativeGraph;
-use super::bind::RouterSet;
+
 use super::measure::Triggers;
 use crate::forwarding::{LanePaths, PathForest, RouterLanes};
 use fixedbitset::FixedBitSet;
@@ -15,6 +15,9 @@ const EXITS_PER_PATH: usize = 4;
 
 /// A longer list of routers is sorted through a bit set.
 const MAX_COMPARISON_SORT_LENGTH: usize = 32;
+
+/// Whether each router is in a set, and those that are.
+pub(super) type RouterSet = (Arc<[bool]>, Arc<[RouterId]>);
 
 /// The routers that the selector matches in the change, then those that it matches in the base if they differ. A path must
 /// cross neither set. Their union would exempt paths, because a path may start or end inside a set.

@@ -99,11 +99,11 @@ impl TracedMoves {
     }
 
     /// Keeps the moves onto `arcs`, and finds their causes.
-    pub(super) fn explain_moves(&mut self, arcs: &[ArcId], finder: &mut CauseFinder) {
+    pub(super) fn explain_moves(&mut self, arcs: &[ArcId], finder: &CauseFinder) {
         self.ranks.retain(|(.., arc)| arcs.contains(arc));
-        for key in self.ranks.iter().map(|(_, demand, _)| demand.get_cause_key()) {
-            self.causes.entry(key).or_insert_with(|| finder.explain_trace(self.traces.get(&key), key.1));
-        }
+        let keys = self.ranks.iter().map(|(_, demand, _)| demand.get_cause_key()).unique().collect_vec();
+        let causes = finder.explain_traces(&keys.iter().map(|key| (self.traces.get(key), key.1)).collect_vec());
+        self.causes = keys.into_iter().zip(causes).collect();
     }
 
     pub(super) fn list_demands(&self, network: &Network, arc: ArcId) -> Vec<MovedDemand> {

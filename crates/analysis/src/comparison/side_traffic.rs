@@ -1,9 +1,9 @@
 //! The traffic of one side, computed from all of its demands.
 
 use super::side::Side;
-use crate::forwarding::PathForest;
+
 use crate::traffic::{DemandIndex, Flows, Loads};
-use itertools::Itertools;
+
 use metaroute_network::Network;
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
@@ -35,18 +35,15 @@ impl Side {
     }
 
     fn compute_loads(&self, index: &DemandIndex) -> Loads {
-        let (groups, create_state) =
-            (self.group_destinations(), || (Flows::default(), PathForest::new(self.classes.network())));
-        let states = groups.par_iter().fold(create_state, |(mut flows, mut forest), group| {
+        let groups = self.group_destinations();
+        let sums = groups.par_iter().fold(Flows::default, |mut flows, group| {
             poll_cancellation();
-            let demands =
-                group.iter().flat_map(|&id| index.list_demands(id as usize)).map(|(_, demand)| demand).collect_vec();
             let forwarding = self.classes.get_forwarding(self.classes.get_class(group[0]), true);
-            forest.load_paths(&forwarding, &demands.iter().map(|demand| demand.router).collect_vec());
-            demands.into_iter().for_each(|demand| flows.add_demand(&forwarding, &forest, demand));
-            (flows, forest)
+            let demands = group.iter().flat_map(|&id| index.list_demands(id as usize));
+            demands.for_each(|(_, demand)| flows.add_demand(&forwarding, demand));
+            flows
         });
-        let flows = states.map(|(flows, _)| flows).reduce_with(|mut flows, other| {
+        let flows = sums.reduce_with(|mut flows, other| {
             flows.merge(other);
             flows
         });

@@ -133,7 +133,7 @@ impl TrafficOutput {
     }
 
     /// Finds the causes of the moves that are reported.
-    pub(super) fn explain_moves(&mut self, finder: &mut CauseFinder) {
+    pub(super) fn explain_moves(&mut self, finder: &CauseFinder) {
         if self.moves.is_unexplained() {
             let arcs = self.finish(&finder.get_evaluator(NEW).network).list_largest_increases();
             self.moves.explain_moves(&arcs, finder);

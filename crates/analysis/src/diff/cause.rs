@@ -1,8 +1,8 @@
 //! Finds the cause of a route change, by evaluating both paths under both policies and inventories. That takes the
 //! reference evaluator, so it happens once for the merged output of all slices.
 
-use super::pair::{NEW, OLD};
 use super::trace::ChangeTrace;
+use super::{NEW, OLD};
 use crate::correspondence::match_arc;
 use crate::error::{AnalysisError, Result};
 use crate::path::{Path, list_names};
@@ -12,6 +12,7 @@ use crate::{ChangeKind, DiffSample};
 use foldhash::HashMap;
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_policy::{ComponentId, Policy, Sources, Span, Weight, compile};
+use rayon::prelude::*;
 use std::sync::{Arc, Mutex, PoisonError};
 
 /// The `usize` of a variant is the side that lacks the item or prohibits the path of the other side.
@@ -59,13 +60,12 @@ fn compile_policy(sources: &Sources) -> Result<Arc<Policy>> {
 
 pub(crate) struct CauseFinder {
     evaluators: [Arc<PathEvaluator>; 2],
-    descriptions: HashMap<Cause, String>,
 }
 
 impl CauseFinder {
     /// Each array has the base, then the change.
     pub(crate) fn new(evaluators: [Arc<PathEvaluator>; 2]) -> Self {
-        Self { evaluators, descriptions: HashMap::default() }
+        Self { evaluators }
     }
 
     pub(crate) fn compile(policies: [&Sources; 2], networks: [&Network; 2], cache: &BaseEvaluator) -> Result<Self> {
@@ -82,15 +82,25 @@ impl CauseFinder {
         &self.evaluators[side].network
     }
 
-    /// Describes why `router` of the changed network has another route.
-    pub(crate) fn explain_trace(&mut self, trace: Option<&ChangeTrace>, router: RouterId) -> String {
-        metaroute_policy::poll_cancellation();
-        let cause = trace.and_then(|trace| self.find_cause(trace, router)).unwrap_or(Cause::Unknown);
-        self.descriptions.entry(cause).or_insert_with(|| describe_cause(cause, &self.evaluators)).clone()
+    /// Describes, for each of `changes`, why that router of the changed network has another route.
+    pub(crate) fn explain_traces(&self, changes: &[(Option<&ChangeTrace>, RouterId)]) -> Vec<String> {
+        let find_cause = |&(trace, router): &(Option<&ChangeTrace>, RouterId)| {
+            trace.and_then(|trace| self.find_cause(trace, router)).unwrap_or(Cause::Unknown)
+        };
+        let (causes, mut descriptions): (Vec<_>, _) =
+            (changes.par_iter().map(find_cause).collect(), HashMap::default());
+        let describe =
+            |cause| descriptions.entry(cause).or_insert_with(|| describe_cause(cause, &self.evaluators)).clone();
+        causes.into_iter().map(describe).collect()
     }
 
-    pub(super) fn explain_change(&mut self, kind: ChangeKind, trace: &ChangeTrace, router: RouterId) -> DiffSample {
-        let cause = self.explain_trace(Some(trace), router);
+    pub(super) fn describe_sample(
+        &self,
+        kind: ChangeKind,
+        trace: &ChangeTrace,
+        router: RouterId,
+        cause: String,
+    ) -> DiffSample {
         let [old_path, new_path] =
             [OLD, NEW].map(|side| list_names(trace.steps[0][side].as_ref(), self.get_network(side)));
         let router = self.get_network(NEW).get_router_name(router).to_owned();

@@ -5,6 +5,7 @@ mod count;
 mod pair;
 mod rows;
 mod sample;
+mod sides;
 mod slot_counters;
 mod summary;
 mod trace;
@@ -18,8 +19,9 @@ pub(crate) use cause::CauseFinder;
 pub(crate) use count::count_changes;
 use metaroute_engine::{Selection, Simulation, Table};
 use metaroute_network::{DestinationId, Network, RouterId};
-pub(crate) use pair::{NEW, OLD, PrefixPair, RouterPair, SimulationPair, match_destination};
+pub(crate) use pair::{PrefixPair, RouterPair, SimulationPair, match_destination};
 pub use rows::{DIFF_CSV_HEADER, DiffRows};
+pub(crate) use sides::{NEW, OLD};
 pub(crate) use summary::DiffOutput;
 pub(crate) use trace::{ChangeTrace, ChangeTracer};
 

@@ -1,5 +1,6 @@
 //! Matches two simulations, whose inventories may differ: routers by name, and destinations by prefix.
 
+use super::sides::{NEW, OLD};
 use super::translation::Translation;
 use super::{TablePair, classify_next_hops};
 use crate::ChangeKind;
@@ -10,11 +11,6 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Selection, Simulation, Table};
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
-
-/// The index of the base in each array of two sides.
-pub(crate) const OLD: usize = 0;
-/// The index of the changed state.
-pub(crate) const NEW: usize = 1;
 
 /// The id of a router on each side that has it.
 pub(crate) type RouterPair = [Option<RouterId>; 2];

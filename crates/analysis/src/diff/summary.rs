@@ -116,12 +116,16 @@ impl DiffOutput {
     }
 
     /// Must follow the last [`Self::merge`].
-    pub(crate) fn explain_samples(&mut self, finder: &mut CauseFinder) {
+    pub(crate) fn explain_samples(&mut self, finder: &CauseFinder) {
         for (kind, traces, samples) in itertools::izip!(ChangeKind::ALL, &mut self.traces, &mut self.samples) {
-            samples.extend(traces.drain(..).map(|(change, trace)| ExplainedChange {
-                change,
-                route: finder.explain_change(kind, &trace, change.router),
-            }));
+            let causes =
+                finder.explain_traces(&traces.iter().map(|(change, trace)| (Some(trace), change.router)).collect_vec());
+            for ((change, trace), cause) in traces.drain(..).zip(causes) {
+                samples.push(ExplainedChange {
+                    change,
+                    route: finder.describe_sample(kind, &trace, change.router, cause),
+                });
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! The paths from which the cause of a route change follows. A slice only traces them, and evaluates no policy.
 
-use super::pair::{NEW, OLD, SimulationPair};
+use super::{NEW, OLD, SimulationPair};
 use crate::forwarding::PacketClasses;
 use crate::path::Path;
 use ipnet::IpNet;

@@ -1,5 +1,6 @@
 //! Who owns the addresses of each destination. A packet is delivered only if it ends at its owner.
 
+use crate::PacketOutcome;
 use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use itertools::Itertools;
@@ -88,6 +89,17 @@ impl Origin {
         })
     }
 
+    /// Returns the outcome of the packets of `owner` that end here. `is_covering` is false for their own prefix.
+    #[inline]
+    pub(crate) fn find_outcome(self, is_covering: bool, owner: &[Self]) -> PacketOutcome {
+        let reaches_owner = !is_covering || self.is_external || owner.iter().any(|other| other.router == self.router);
+        match self.belongs_to(owner) && reaches_owner {
+            true => PacketOutcome::Delivered,
+            false if is_covering => PacketOutcome::Discarded,
+            false => PacketOutcome::Dropped,
+        }
+    }
+
     /// Returns whether packets keep their owner if they move here from `former`, which belongs to `origins`. One prefix may
     /// have origins in several ASes. Emptying a cell of `origin_as` does not join them.
     pub(crate) fn has_owner_of(self, former: Self, origins: &[Self]) -> bool {
@@ -95,6 +107,18 @@ impl Origin {
         (self.router, self.label) == (former.router, former.label)
             || (self.belongs_to(origins) && label.zip(former.label).is_none_or(|(own, other)| own == other))
     }
+}
+
+/// Returns the destination whose originations own the addresses that have these `matches`, longest first, and the network
+/// that has those originations. That is `inventory`, unless only a default route covers the addresses there.
+pub(crate) fn find_owner(
+    [inventory, network]: [&Network; 2],
+    mut matches: impl Iterator<Item = DestinationId> + Clone,
+) -> Option<(&Network, DestinationId)> {
+    let is_assignment =
+        |id: &DestinationId| inventory.list_destinations().contains(id) && network.get_prefix(*id).prefix_len() > 0;
+    let assignment = matches.clone().find(is_assignment).map(|id| (inventory, id));
+    assignment.or_else(|| Some((network, matches.find(|&id| !network.get_originations(id).is_empty())?)))
 }
 
 /// An index of a list of origins, which is sorted by router.
@@ -144,13 +168,10 @@ impl Owners {
         let mut ownerships = IndexSet::<Ownership, RandomState>::default();
         let mut intern_ownership = |destination| {
             let origins = intern_origins(network, destination);
-            let assignment = tree.list_matches(destination).find(|&id| id < inventory_count && !is_default_route(id));
-            let owner = match assignment {
-                Some(assignment) => intern_origins(&inventory, assignment),
-                None => (tree.list_matches(destination).find(|&id| !network.get_originations(id).is_empty()))
-                    .map_or(origins, |id| intern_origins(network, id)),
-            };
-            let (is_default_route, is_assigned) = (is_default_route(destination), assignment.is_some());
+            let found = find_owner([&inventory, network], tree.list_matches(destination));
+            let owner = found.map_or(origins, |(source, id)| intern_origins(source, id));
+            let is_assigned = found.is_some_and(|(source, _)| std::ptr::eq(source, &inventory));
+            let is_default_route = is_default_route(destination);
             ownerships.insert_full(Ownership { origins, owner, candidates: origins, is_default_route, is_assigned }).0
                 as u32
         };

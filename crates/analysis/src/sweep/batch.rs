@@ -5,7 +5,7 @@ use super::difference::IntactDifference;
 use super::failed_side::FailedSide;
 use super::groups::{Group, build_batches};
 use super::loads::{IntactLoads, LoadChange};
-use super::members::{list_members, match_prefixes};
+use super::members::{list_matches, list_members, match_prefixes};
 use super::output::{FailureOutput, SweepOutput};
 use super::plan::Plan;
 use super::side::{CHANGE, Side, Version};
@@ -45,7 +45,8 @@ impl<'a> Sweep<'a> {
         let follows_packets = !plan.demands.is_empty() || !path_checks.is_empty();
         let prefixes = match_prefixes(versions);
         let members = list_members(&prefixes, NEW, destinations);
-        let sides = Side::create_sides(versions, if follows_packets { &members } else { &[] }, plan.progress);
+        let sides =
+            Side::create_sides(versions, list_matches(if follows_packets { &members } else { &[] }), plan.progress);
         let check_indexes = plan.assertions.list_check_indexes().filter(|_| !has_only_loads).collect_vec();
         let judged_side_count = if plan.is_comparison { sides.len() } else { 1 };
         let demands = &plan.demands[..plan.demands.len().min(judged_side_count)];

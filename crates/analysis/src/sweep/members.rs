@@ -23,14 +23,18 @@ impl Member {
         })
     }
 
-    pub(super) fn get_destination(&self, side: usize) -> Option<DestinationId> {
-        if side == CHANGE { Some(self.destination) } else { self.base_destination }
-    }
-
     /// Returns the destination of `side` that is equal to the prefix.
     pub(super) fn get_own_destination(&self, side: usize) -> Option<DestinationId> {
         self.pair.destinations[if side == CHANGE { NEW } else { OLD }]
     }
+}
+
+/// Returns, by side, the destinations by which the packets of `members` are forwarded.
+pub(super) fn list_matches(members: &[Member]) -> [Vec<DestinationId>; 2] {
+    [
+        members.iter().map(|member| member.destination).collect(),
+        members.iter().filter_map(|member| member.base_destination).collect(),
+    ]
 }
 
 pub(super) fn match_prefixes<'a>(versions: &[Version<'a>]) -> PrefixCorrespondence<'a> {

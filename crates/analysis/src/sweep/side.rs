@@ -1,12 +1,11 @@
 //! The change or its base in a sweep, and its state under one failure.
 
-use super::members::Member;
 use crate::Progress;
 use crate::forwarding::{Forwarding, PacketClassId, PacketClasses};
 use crate::index::NetworkIndex;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Simulation, Table};
-use metaroute_network::{Network, RouterId};
+use metaroute_network::{DestinationId, Network, RouterId};
 use std::sync::Arc;
 
 /// The indexes of the two sides. A sweep without a base has only the first.
@@ -24,15 +23,21 @@ pub(super) struct Side {
 }
 
 impl Side {
-    /// Returns a side for each of `versions`. Only the packets of `followed` take covering routes.
-    pub(super) fn create_sides(versions: &[Version], followed: &[Member], progress: &Progress) -> Vec<Self> {
+    /// Returns a side for each of `versions`. Only the packets of the `followed` destinations, which are by side,
+    /// take covering routes.
+    pub(super) fn create_sides(
+        versions: &[Version],
+        followed: [Vec<DestinationId>; 2],
+        progress: &Progress,
+    ) -> Vec<Self> {
         let networks = versions.iter().map(|(simulation, _)| simulation.model().network()).collect_vec();
         let create_side = |(index, &(simulation, network_index)): (usize, &Version)| {
             let checks = &network_index.checks;
-            let destinations = followed.iter().filter_map(|member| member.get_destination(index));
+            let destinations = followed[index].iter().copied();
             let simulations =
                 PacketClasses::add_covering_simulation(simulation, &checks.tree, destinations, None, progress);
-            let classes = PacketClasses::new(simulations, &checks.tree, &checks.owners, |_| !followed.is_empty());
+            let classes =
+                PacketClasses::new(simulations, &checks.tree, &checks.owners, |_| !followed[CHANGE].is_empty());
             let find_counterpart = |router| {
                 let other = networks.get(1 - index)?;
                 other

@@ -3,7 +3,7 @@
 use super::failed_paths::PathTracker;
 use super::failed_side::FailedSide;
 use super::groups::{Group, build_batches, list_destinations, retain_affected_destinations};
-use super::members::{Member, list_members, list_removed_destinations, match_prefixes};
+use super::members::{Member, list_matches, list_members, list_removed_destinations, match_prefixes};
 use super::routes::list_paths;
 use super::side::{BASE, CHANGE, Side, Version};
 use crate::assertions::{AssertionOutputs, Violation};
@@ -80,7 +80,7 @@ pub(crate) fn check_survival(
         if members.is_empty() {
             continue;
         }
-        let sides = Side::create_sides(versions, &members, progress);
+        let sides = Side::create_sides(versions, list_matches(&members), progress);
         let checker = SurvivalChecker::new(&sides, &prefixes, kinds, &check_indexes, exemptions);
         let batches = build_batches(&sides, &prefixes, members, &check_indexes);
         let results: Vec<_> =

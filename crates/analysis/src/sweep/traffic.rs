@@ -4,12 +4,12 @@ use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::loads::LoadChange;
 use super::side::{BASE, CHANGE, Side};
+use crate::PacketOutcome;
 use crate::forwarding::{Forwarding, PacketClassId};
 use crate::traffic::DemandIndex;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Rate, RouterId};
 use std::ops::Range;
 
@@ -157,15 +157,7 @@ impl DifferingFlows {
 
 /// Visits each arc that carries `rate` from `router`, with its share. Returns whether the packets are delivered.
 #[inline]
-fn forward_rate(
-    forwarding: &Forwarding,
-    (mut router, rate): (RouterId, Rate),
-    mut visit: impl FnMut(ArcId, Rate),
-) -> bool {
-    while let Selection::Learned(arc) = forwarding.find_match(router).0 {
-        let members = forwarding.list_members(arc);
-        members.iter().for_each(|&arc| visit(arc, rate / members.len() as Rate));
-        router = forwarding.network.get_sender(arc);
-    }
-    forwarding.delivers_at(router)
+fn forward_rate(forwarding: &Forwarding, (router, rate): (RouterId, Rate), mut visit: impl FnMut(ArcId, Rate)) -> bool {
+    forwarding.visit_loaded_arcs(router, |arc, member_count| visit(arc, rate / Rate::from(member_count)))
+        == PacketOutcome::Delivered
 }

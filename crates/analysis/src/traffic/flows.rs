@@ -1,7 +1,8 @@
 //! Sums demands along their paths.
 
 use super::Loads;
-use crate::forwarding::{Forwarding, PathForest};
+use crate::PacketOutcome;
+use crate::forwarding::Forwarding;
 use foldhash::HashMap;
 use metaroute_network::{ArcId, Demand, Rate};
 
@@ -14,13 +15,12 @@ pub(crate) struct Flows {
 }
 
 impl Flows {
-    /// Adds `demand`, whose rate may be negative, along its path. `forest` must hold that path of `forwarding`.
+    /// Adds `demand`, whose rate may be negative, along its path.
     #[inline]
-    pub(crate) fn add_demand(&mut self, forwarding: &Forwarding, forest: &PathForest, demand: Demand) {
-        self.delivered_rate += if forest.is_delivered(demand.router) { demand.rate } else { 0 };
-        for members in forest.list_arcs(demand.router).map(|arc| forwarding.list_members(arc)) {
-            members.iter().for_each(|&arc| *self.rates.entry((members.len() as u32, arc)).or_default() += demand.rate);
-        }
+    pub(crate) fn add_demand(&mut self, forwarding: &Forwarding, Demand { router, rate }: Demand) {
+        let outcome = forwarding
+            .visit_loaded_arcs(router, |arc, member_count| *self.rates.entry((member_count, arc)).or_default() += rate);
+        self.delivered_rate += if outcome == PacketOutcome::Delivered { rate } else { 0 };
     }
 
     pub(crate) fn merge(&mut self, other: Self) {

@@ -36,11 +36,12 @@ const listMissingParts = (path, { routers, links }) => [
     .map((ends) => ends.join(" – ")),
 ];
 
-/** Returns a card if packets leave the route's path. @param {Explanation} explanation */
-function createForwarding({ path, forwarding_address, forwarding_path, forwarding_matches }) {
-  if (!forwarding_matches.length || forwarding_path.join(" ") === path.join(" ")) return;
+/** Returns a card if packets leave the route's path or are not delivered. @param {Explanation} explanation */
+function createForwarding({ path, forwarding_address, forwarding_path, forwarding_matches, forwarding_outcome }) {
+  const isDelivered = forwarding_outcome === "delivered";
+  if (!forwarding_matches.length || (isDelivered && forwarding_path.join(" ") === path.join(" "))) return;
   return createCard(
-    `Packets to ${forwarding_address} take another path`,
+    `Packets to ${forwarding_address} ${isDelivered ? "take another path" : `are ${forwarding_outcome}`}`,
     createPath(forwarding_path),
     forwarding_matches.map(({ router, prefix }) => createElement("p.muted", `${router} matches ${prefix}.`)),
   );

@@ -1,11 +1,11 @@
 //! Compares where the packets of one group end: lost routes, dropped packets and diversions.
 
 use super::GroupComparison;
-use crate::FindingKind;
 use crate::assertions::Violation;
 use crate::comparison::counts::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
-use crate::forwarding::{Forwarding, Origin, Outcome, PathForest};
+use crate::forwarding::{Forwarding, Origin, PathForest};
+use crate::{FindingKind, PacketOutcome};
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -29,7 +29,9 @@ impl GroupComparison<'_> {
         // Such packets follow a covering route, whose own packets show whether it has become worse.
         let is_filtered = self.forwardings.iter().all(Forwarding::is_filtered_everywhere);
         let is_discarded = |router| {
-            forest.get_endpoint(router).is_some_and(|end| self.forwardings[NEW].find_outcome(end) == Outcome::Discarded)
+            forest
+                .get_endpoint(router)
+                .is_some_and(|end| self.forwardings[NEW].find_outcome(end) == PacketOutcome::Discarded)
         };
         let (mut lost, mut repaired, mut dropped, mut diverted) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let (mut origin_changed_count, mut unreachable_count) = (0, 0);

@@ -72,8 +72,8 @@ impl GroupComparison<'_> {
             }
         }
         if self.context.has_comparable_flows {
-            changes.flows.add_demand(&self.forwardings[OLD], old, Demand { router, rate: -rate });
-            changes.flows.add_demand(&self.forwardings[NEW], new, demand);
+            changes.flows.add_demand(&self.forwardings[OLD], Demand { router, rate: -rate });
+            changes.flows.add_demand(&self.forwardings[NEW], demand);
         }
         let old_arcs: smallvec::SmallVec<[_; 32]> = old_arcs.flatten().collect();
         let mut diversion = None;

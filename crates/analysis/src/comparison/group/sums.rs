@@ -1,7 +1,7 @@
 //! Compares the sums of link columns over the old and the new paths of one group.
 
 use super::GroupComparison;
-use crate::assertions::{Checks, UNKNOWN_SUM, Violation};
+use crate::assertions::{SumComparison, UNKNOWN_SUM, Violation};
 use crate::comparison::counts::PathCounts;
 use crate::diff::{NEW, OLD, RouterPair};
 use crate::forwarding::PathForest;
@@ -11,46 +11,18 @@ use itertools::Itertools;
 use metaroute_network::RouterId;
 use std::cmp::Reverse;
 
-impl GroupComparison<'_> {
+impl<'a> GroupComparison<'a> {
     /// Returns each router whose packets are delivered on both sides with sums that may differ, and those sums.
     #[inline]
-    fn list_changed_sums(
-        &self,
+    fn list_changed_sums<'b>(
+        &'b self,
         measure_index: usize,
-        router_pairs: &[RouterPair],
-        forests: &[PathForest; 2],
+        router_pairs: &'b [RouterPair],
+        forests: &'b [PathForest; 2],
     ) -> impl Iterator<Item = (RouterId, [u64; 2])> {
-        router_pairs.iter().filter_map(move |&[old, new]| {
-            let (old, new) = (old?, new?);
-            let sums = [forests[OLD].get_value(old), forests[NEW].get_value(new)];
-            let has_other_path = || {
-                let [old_arcs, arcs] = [(OLD, old), (NEW, new)].map(|(side, router)| {
-                    forests[side]
-                        .list_arcs(router)
-                        .flat_map(|arc| self.forwardings[side].list_members(arc))
-                        .collect_vec()
-                });
-                let (pair, sides) = (self.context.pair, self.context.sides);
-                let locate_arc = |side: usize, arc| (&sides[side].index.checks, pair.networks[side], arc);
-                arcs.into_iter().any(|arc| {
-                    pair.match_link(NEW, arc).is_none_or(|arc| !old_arcs.contains(&arc))
-                        && !old_arcs.iter().any(|&old| {
-                            Checks::is_bounded_by_parallel_arc(
-                                measure_index,
-                                locate_arc(OLD, old),
-                                locate_arc(NEW, arc),
-                            )
-                        })
-                })
-            };
-            let may_differ = sums[OLD] != sums[NEW] || (sums[NEW] == UNKNOWN_SUM && has_other_path());
-            // Filling in the cells of a path does not change its sum.
-            (may_differ
-                && forests[OLD].is_delivered(old)
-                && forests[NEW].is_delivered(new)
-                && (sums[OLD] != UNKNOWN_SUM || has_other_path()))
-            .then_some((new, sums))
-        })
+        let (checks, forwardings) = (self.context.sides.map(|side| &side.index.checks), self.forwardings.each_ref());
+        let comparison = SumComparison { measure_index, checks, forwardings, forests: forests.each_ref() };
+        router_pairs.iter().filter_map(move |&[old, new]| Some((new?, comparison.find_changed_sums([old?, new?])?)))
     }
 
     /// Checks `max-increase`, then counts the changes of delay. The values of `forests` are then the delays, if any.
@@ -77,16 +49,11 @@ impl GroupComparison<'_> {
             }
             measure_paths(forests, measure_index);
             let is_router_checked = &checks[NEW].items[check_index].is_router_checked;
-            let violations = self.list_changed_sums(measure_index, router_pairs, forests).filter_map(
-                |(router, sums @ [old, new])| {
-                    let increase = if sums.contains(&UNKNOWN_SUM) {
-                        UNKNOWN_SUM
-                    } else {
-                        limit.is_exceeded(sums).then(|| new - old)?
-                    };
-                    is_router_checked[router as usize].then_some(Violation { value: Reverse(increase), router })
-                },
-            );
+            let violations =
+                self.list_changed_sums(measure_index, router_pairs, forests).filter_map(|(router, sums)| {
+                    let value = Reverse(limit.find_violation(sums)?);
+                    is_router_checked[router as usize].then_some(Violation { value, router })
+                });
             self.count_new_violations(check_index, &prefixes, &violations.collect_vec(), counts);
         }
         if let Some(delay_index) = self.context.delay_index {

@@ -85,9 +85,9 @@ fn is_lost(walkers @ [_, new]: [&Walker; 2], address: IpAddr, router: &str) -> b
         routes.peek().is_some() && routes.all(|(_, path)| path.len() <= 1)
     };
     match new.find_outcome(address, router) {
-        Outcome::Delivered => false,
-        Outcome::Discarded => !walkers.into_iter().all(is_filtered),
-        Outcome::Dropped => true,
+        PacketOutcome::Delivered => false,
+        PacketOutcome::Discarded => !walkers.into_iter().all(is_filtered),
+        PacketOutcome::Dropped => true,
     }
 }
 

@@ -153,6 +153,7 @@ fn forwarding_path_equals_walking_the_packet() {
             let explanation = explain_packet(&network, &policy, router, &prefix.to_string());
             assert_eq!((explanation.forwarding_address, &explanation.path), (address, route));
             assert_eq!(explanation.forwarding_matches.is_empty(), path.is_empty());
+            assert_eq!(explanation.forwarding_outcome, walker.find_outcome(address, router));
             assert_eq!(explanation.forwarding_path, if path.is_empty() { vec![router.clone()] } else { path });
         }
     });

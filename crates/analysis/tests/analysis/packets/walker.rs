@@ -3,6 +3,7 @@
 use crate::support::{Routes, compute_routes, get_next_hop, get_region};
 use ipnet::IpNet;
 use itertools::Itertools;
+use metaroute_analysis::PacketOutcome;
 use metaroute_network::{Network, to_mbps};
 use metaroute_policy::Sources;
 use std::{collections::BTreeMap, net::IpAddr};
@@ -28,13 +29,6 @@ pub(super) type Violations = BTreeMap<(IpNet, String), (Option<u64>, Vec<String>
 /// Keeps the violations that `old` lacks, or has with a lower value.
 pub(super) fn remove_preexisting(new: &Violations, old: &Violations) -> Violations {
     new.clone().into_iter().filter(|(key, (value, _))| old.get(key).is_none_or(|(old, _)| old < value)).collect()
-}
-
-#[derive(PartialEq)]
-pub(super) enum Outcome {
-    Delivered,
-    Discarded,
-    Dropped,
 }
 
 /// The router and the origin AS of an origination.
@@ -169,21 +163,21 @@ impl Walker {
         }
     }
 
-    pub(super) fn find_outcome(&self, address: impl Into<IpNet> + Copy, router: &str) -> Outcome {
-        let Some((prefix, origin)) = self.find_end(address, router) else { return Outcome::Dropped };
+    pub(super) fn find_outcome(&self, address: impl Into<IpNet> + Copy, router: &str) -> PacketOutcome {
+        let Some((prefix, origin)) = self.find_end(address, router) else { return PacketOutcome::Dropped };
         let (owner, is_longest) = (self.find_owner(address), list_matches(&self.network, address)[0] == prefix);
         let leaves_model = self.find_class(prefix, &origin.0).is_some_and(|class| !class.is_empty());
         if origin.belongs_to(&owner) && (is_longest || leaves_model || owner.iter().any(|other| other.0 == origin.0)) {
-            Outcome::Delivered
+            PacketOutcome::Delivered
         } else if is_longest {
-            Outcome::Dropped
+            PacketOutcome::Dropped
         } else {
-            Outcome::Discarded
+            PacketOutcome::Discarded
         }
     }
 
     pub(super) fn is_delivered(&self, address: impl Into<IpNet> + Copy, router: &str) -> bool {
-        self.find_outcome(address, router) == Outcome::Delivered
+        self.find_outcome(address, router) == PacketOutcome::Delivered
     }
 
     /// Returns the load of each link direction under the demands of `source`.
