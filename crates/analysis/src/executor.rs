@@ -8,7 +8,7 @@ use crate::error::{AnalysisError, Result};
 use crate::explain::explain_route;
 use crate::job::TaskOutput;
 use crate::recheck::Rechecker;
-use crate::slice::{SliceLayout, list_base_destinations};
+use crate::slice::{InventoryLayout, SliceLayout, list_base_destinations};
 use crate::sweep::{FailureScope, LoadCache, SweepOutput, split_sweep_slice, sweep_slice};
 use crate::{
     Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, ModelCache, Retention, Slice, SliceSet, SweepQuery, Task,
@@ -36,8 +36,9 @@ pub struct NetworkState {
 
 /// Runs jobs on the current rayon pool. Several calls may run at once.
 pub struct Executor {
-    /// By epoch and prefix filter.
+    /// For sweeps and full diffs, by epoch and prefix filter.
     layouts: Cache<(u64, Vec<IpNet>), Arc<SliceLayout>>,
+    inventory_layout: InventoryLayout,
     bases: BaseCache,
     rechecker: Rechecker,
     swept_loads: LoadCache,
@@ -53,6 +54,7 @@ impl Executor {
     pub fn new() -> Self {
         Self {
             layouts: Cache::new(CACHED_LAYOUT_COUNT),
+            inventory_layout: InventoryLayout::default(),
             bases: BaseCache::default(),
             rechecker: Rechecker::default(),
             swept_loads: LoadCache::new(),
@@ -104,11 +106,10 @@ impl Executor {
                 let base = base.map(|policy| BaseVersion { policy, network: network.clone() });
                 let version = *version;
                 let dry_run = DryRun { model, version, base, events, assertions, overrides, progress, on_phase: &drop };
-                TaskOutput::DryRun(self.run_dry_run(state, &dry_run, sweep.as_ref(), (slices, retention))?)
+                TaskOutput::DryRun(self.run_dry_run(&dry_run, sweep.as_ref(), (slices, retention))?)
             }
             Task::Audit { version, assertions } => {
-                let (base, (events, overrides)) =
-                    (self.load_base(state, &model, slices, progress)?, &Default::default());
+                let (base, (events, overrides)) = (self.load_base(&model, slices, progress)?, &Default::default());
                 let version = *version;
                 let run =
                     DryRun { model, version, base: None, events, assertions, overrides, progress, on_phase: &drop };
@@ -117,10 +118,10 @@ impl Executor {
             Task::WarmUp { assertions } => {
                 let (base, (events, overrides)) = (Some(BaseVersion::from(&*model)), &Default::default());
                 let run = DryRun { model, version: 0, base, events, assertions, overrides, progress, on_phase: &drop };
-                self.run_dry_run(state, &run, None, (slices, retention)).map(|_| TaskOutput::Empty)?
+                self.run_dry_run(&run, None, (slices, retention)).map(|_| TaskOutput::Empty)?
             }
             &Task::Recheck { is_complete } => {
-                TaskOutput::Recheck(self.recheck_slices(state, &model, (slices, is_complete), progress)?)
+                TaskOutput::Recheck(self.recheck_slices(&model, (slices, is_complete), progress)?)
             }
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
             Task::Sweep { query, base, assertions } => {
@@ -177,12 +178,11 @@ impl Executor {
     /// Runs a dry run with `slices`, and caches its routes if `retention` asks for that.
     fn run_dry_run(
         &self,
-        state: &NetworkState,
         dry_run: &DryRun,
         sweep: Option<&SweepQuery>,
         (slices, retention): (&SliceSet, Retention),
     ) -> Result<DryRunOutput> {
-        let destinations = self.list_destinations(state, &[], slices)?;
+        let destinations = self.inventory_layout.list_destinations(dry_run.model.network(), slices);
         // The base of a rollout may be an earlier one in the queue, which must not displace the deployed version.
         if let Some(base) = dry_run.base.as_ref().filter(|_| retention != Retention::Proposal) {
             self.bases.accept_proposals(&base.policy);
@@ -199,8 +199,9 @@ impl Executor {
     }
 
     /// Returns the routes of `model`, which is deployed.
-    fn load_base(&self, state: &NetworkState, model: &Model, slices: &SliceSet, progress: &Progress) -> Result<Base> {
-        let (version, destinations) = (BaseVersion::from(model), self.list_destinations(state, &[], slices)?);
+    fn load_base(&self, model: &Model, slices: &SliceSet, progress: &Progress) -> Result<Base> {
+        let (version, destinations) =
+            (BaseVersion::from(model), self.inventory_layout.list_destinations(model.network(), slices));
         self.bases.accept_proposals(model.compiled_policy());
         self.bases.load_base(&version, model.network(), slices, &destinations, progress)
     }
@@ -208,14 +209,13 @@ impl Executor {
     /// Returns the digest of the base of `slices`, if the cached routes pass the recheck.
     fn recheck_slices(
         &self,
-        state: &NetworkState,
         model: &Model,
         (slices, is_complete): (&SliceSet, bool),
         progress: &Progress,
     ) -> Result<u64> {
-        let base = self.load_base(state, model, slices, progress)?.simulation;
+        let base = self.load_base(model, slices, progress)?.simulation;
         let part = if is_complete { Slice::WHOLE } else { self.rechecker.get_next_part() };
-        let part = self.list_destinations(state, &[], &part.into())?;
+        let part = self.inventory_layout.list_destinations(model.network(), &part.into());
         let mismatch = self.rechecker.recheck_base(&base, &self.bases.list_simulations(model), &part, progress)?;
         let Some(mismatch) = mismatch else { return Ok(base.totals().digest) };
         self.bases.clear();

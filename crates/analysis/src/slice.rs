@@ -2,9 +2,9 @@
 
 use crate::diff::match_destination;
 use itertools::Itertools;
-use metaroute_network::{DestinationId, Network, OriginSetId, RouterId};
+use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// Part `index` of `count` disjoint parts of the destinations. It depends on the network, not on the policy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,6 +103,28 @@ impl SliceLayout {
     }
 }
 
+/// The layout of the slices whose bases are cached. It is that of the inventory, so that no event moves a destination to
+/// another worker.
+#[derive(Default)]
+pub(crate) struct InventoryLayout(Mutex<Option<(Network, Arc<SliceLayout>)>>);
+
+impl InventoryLayout {
+    /// Returns the destinations of `slices` in ascending order, with their share of those that events have added.
+    pub(crate) fn list_destinations(&self, network: &Network, slices: &SliceSet) -> Vec<DestinationId> {
+        let (inventory, lock_entry) =
+            (network.without_events(), || self.0.lock().unwrap_or_else(PoisonError::into_inner));
+        let cached = lock_entry().clone().filter(|(cached, _)| cached.shares_originations_with(&inventory));
+        let (_, layout) = cached.unwrap_or_else(|| {
+            let layout = Arc::new(SliceLayout::new(&inventory, inventory.list_destinations()));
+            lock_entry().insert((inventory.clone(), layout)).clone()
+        });
+        let mut destinations = layout.list_destinations(slices);
+        let added = inventory.list_destinations().end..network.list_destinations().end;
+        destinations.extend(added.filter(|&destination| slices.owns_item(destination)));
+        destinations
+    }
+}
+
 /// Returns, in ascending order, the destinations of `base_network` that `slices` compare: those with the prefixes of
 /// `destinations`, which are theirs in `network`, and their share of those that `network` lacks.
 pub fn list_base_destinations(
@@ -123,11 +145,13 @@ pub fn list_base_destinations(
     kept.chain(removed).sorted().collect()
 }
 
-/// Returns a key that is equal for two destinations of one class only if they are in one slice. A class ignores
-/// crashed origins, so it can span slices. A group of a diff must not, or its samples and rows would depend on them.
-pub(crate) fn get_slice_key(network: &Network, destination: DestinationId) -> Option<OriginSetId> {
+/// Returns a key that is equal for two destinations of one class only if they are in one slice. A class ignores crashed
+/// origins, and [`InventoryLayout`] ignores events, so a class can span slices. A group of a diff must not, or its samples
+/// and rows would depend on them.
+pub(crate) fn get_slice_key(network: &Network, destination: DestinationId) -> impl Ord + use<> {
     let has_crashed_origin = list_origin_routers(network, destination).any(|origin| !network.is_router_live(origin));
-    has_crashed_origin.then(|| network.get_origin_set(destination))
+    let (set, inventory_set) = (network.get_origin_set(destination), network.get_inventory_origin_set(destination));
+    (has_crashed_origin.then_some(set), (inventory_set != Some(set)).then(|| inventory_set.ok_or(destination)))
 }
 
 pub(crate) fn list_origin_routers(network: &Network, destination: DestinationId) -> impl Iterator<Item = RouterId> {

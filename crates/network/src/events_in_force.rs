@@ -6,7 +6,14 @@ use metaroute_policy::Program;
 impl Network {
     /// Returns true if the current state differs from the files.
     pub fn has_events_in_force(&self) -> bool {
-        !self.list_events_in_force().is_empty()
+        let has_events = |destination| {
+            let mut events = Vec::new();
+            self.push_destination_events(destination, &mut events);
+            !events.is_empty()
+        };
+        // Beside a feed of routes, this ends at one of the first destinations.
+        (self.origins.is_edited() && self.list_destinations().any(has_events))
+            || !self.list_events_in_force().is_empty()
     }
 
     /// Returns the network of the files alone.

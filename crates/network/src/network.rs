@@ -199,6 +199,12 @@ impl Network {
         self.origins.set_ids[destination as usize]
     }
 
+    /// As [`Self::get_origin_set`] with no events. Returns `None` if an event has added `destination`.
+    #[inline]
+    pub fn get_inventory_origin_set(&self, destination: DestinationId) -> Option<OriginSetId> {
+        self.origins.original().set_ids.get(destination as usize).copied()
+    }
+
     /// Returns an exclusive upper bound of [`Self::get_origin_set`]. Not every id below it is in use.
     pub fn origin_set_count(&self) -> usize {
         self.origins.sets.len()

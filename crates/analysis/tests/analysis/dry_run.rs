@@ -21,6 +21,24 @@ fn report_does_not_depend_on_the_slice_count() {
 }
 
 #[test]
+fn report_does_not_depend_on_the_slice_count_if_events_join_the_classes_of_several_slices() {
+    let mut network = generate_files(1).files.parse().unwrap();
+    let router = network.get_router_name(0).to_owned();
+    let moved = network.prefixes().iter().step_by(3).map(ToString::to_string).collect::<Vec<_>>();
+    moved.iter().for_each(|prefix| network.apply(&format!("withdraw {prefix}").parse().unwrap()).unwrap());
+    for prefix in moved.into_iter().chain((0..9).map(|index| format!("9.0.{index}.0/24"))) {
+        network.apply(&format!("announce {prefix} {router} class=customer").parse().unwrap()).unwrap();
+    }
+    let job = create_dry_run(&load_example("delay-first"), Some(&load_example("rasmark")), "", "max hops 4");
+
+    let expected = run_dry_run(&network, &job, 1);
+    assert!(expected.diff.as_ref().unwrap().changed_count > 0);
+    for slice_count in [2, 7] {
+        assert_eq!(run_dry_run(&network, &job, slice_count), expected, "{slice_count} slices");
+    }
+}
+
+#[test]
 fn cached_base_follows_events_versions_and_network_updates() {
     let generated = generate_files(2);
     let mut networks = vec![generated.files.parse().unwrap()];
