@@ -61,6 +61,11 @@ impl<'a> Translation<'a> {
         result
     }
 
+    /// Returns the slot of `old_arc` in the new network, unless it has been removed or the topology is the same.
+    pub(crate) fn find_new_slot(&self, old_arc: ArcId) -> Option<u32> {
+        Some(self.maps.as_ref()?.slots[old_arc as usize]).filter(|&slot| slot != PROHIBITED_SLOT)
+    }
+
     #[inline]
     pub(crate) fn find_old_destination(&self, destination: DestinationId) -> Option<DestinationId> {
         let (old, new) = (self.old.prefixes(), self.new.prefixes());

@@ -15,6 +15,7 @@
 mod audit;
 mod block_order;
 mod border;
+mod border_map;
 mod checkpoint;
 mod context;
 mod exports;

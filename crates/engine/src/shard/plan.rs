@@ -6,7 +6,6 @@ use super::seeds::{Seeds, Transition};
 use super::stored_block::{StoredBlock, StoredLane};
 use super::strategy::estimate_lane_costs;
 use super::{Checkpoint, CheckpointId, MissingSessions, RepairCosts, RepairStrategy, ShardSetup};
-use crate::translation::Translation;
 use itertools::Itertools;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -76,24 +75,25 @@ impl ShardPlan {
             let Some(transition) = is_needed.then(|| Transition::new(checkpoint, &context)).flatten() else {
                 continue;
             };
-            let translation = Translation::new(checkpoint.setup.model.network(), setup.model.network());
             let was_connected = checkpoint.missing_sessions.list_connected(&setup.border);
             let is_valid = |routes: &StoredLane| routes.get_findings().violations.is_empty();
             // A class continues from the routes of its first destination, and has none if that is new.
-            let find_source = |&class| match translation.find_old_destination(setup.classes.get_destinations(class)[0])
-            {
-                Some(destination) => checkpoint.find_routes(destination).filter(is_valid).map(Some),
-                None => Some(None),
-            };
+            let find_source =
+                |&class| match transition.translation.find_old_destination(setup.classes.get_destinations(class)[0]) {
+                    Some(destination) => checkpoint.find_routes(destination).filter(is_valid).map(Some),
+                    None => Some(None),
+                };
             bases.par_iter_mut().enumerate().filter(|(_, base)| base.is_none()).for_each(|(block, base)| {
                 let sources: Option<Vec<_>> = setup.order.get_classes(block).iter().map(find_source).collect();
-                let routes = sources.map(|sources| StoredBlock::gather_lanes(&setup.border, &sources));
-                *base = routes.map(|routes| BlockBase {
-                    seeds: transition.find_seeds(block, &routes, &pool),
-                    routes,
-                    checkpoint_id: checkpoint.id,
-                    was_connected: was_connected.clone(),
-                    returned_arc_count: transition.returned_arc_count,
+                let routes = sources.map(|sources| StoredBlock::gather_lanes(&checkpoint.setup.border, &sources));
+                *base = routes.map(|routes| transition.prepare_block(block, routes, &pool)).map(|(routes, seeds)| {
+                    BlockBase {
+                        seeds,
+                        routes,
+                        checkpoint_id: checkpoint.id,
+                        was_connected: was_connected.clone(),
+                        returned_arc_count: transition.returned_arc_count,
+                    }
                 });
             });
         }

@@ -5,6 +5,7 @@
 //! has received too, so it knows which are broken before any withdrawal arrives, and never explores them.
 
 use super::Checkpoint;
+use super::border_map::BorderMap;
 use super::context::{Context, Pool};
 use super::open_block::OpenBlock;
 use super::stored_block::StoredBlock;
@@ -15,6 +16,7 @@ use crate::graph::NodeIndex;
 use crate::simd::{LANE_COUNT, LaneMask};
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
 use crate::translation::Translation;
+use foldhash::HashSet;
 use itertools::Itertools;
 use metaroute_network::{ArcId, RouterId};
 use std::sync::Arc;
@@ -25,11 +27,14 @@ const MAX_CHANGED_FRACTION: usize = 4;
 /// What has changed between a checkpoint and a context.
 pub(super) struct Transition<'a> {
     context: &'a Context,
+    pub(super) translation: Translation<'a>,
+    /// `None` if the topology is the same.
+    border_map: Option<BorderMap<'a>>,
     /// `None` if the model is the same.
     difference: Option<Difference<'a>>,
     /// The receiver and the slot of each arc whose session has been lost.
     lost_arcs: Vec<(RouterId, u32)>,
-    /// The arcs to other shards that have become unfiltered or the reverse, each with its export.
+    /// The arcs to other shards that have become unfiltered or the reverse, or whose sender has lost a link, each with its export.
     refiltered_arcs: Vec<(usize, ArcId)>,
     /// The number of arcs to hosted routers whose session has returned.
     pub(super) returned_arc_count: u64,
@@ -50,20 +55,21 @@ pub(super) struct Seeds {
 }
 
 impl<'a> Transition<'a> {
-    /// Returns `None` if the placement or the topology differs, or the policy differs too much.
-    pub(super) fn new(checkpoint: &Checkpoint, context: &'a Context) -> Option<Self> {
+    /// Returns `None` if a router has moved to another shard, or the policy differs too much.
+    pub(super) fn new(checkpoint: &'a Checkpoint, context: &'a Context) -> Option<Self> {
         let (old, model, border) = (&checkpoint.setup.model, &context.setup.model, context.border());
         let (network, mut difference, mut lost_arcs) = (model.network(), None, Vec::new());
-        if !checkpoint.setup.has_border(network, &border.owners, border.local) {
-            return None;
-        }
+        let translation = Translation::new(old.network(), network);
+        let border_map = match translation.is_identity() {
+            true => checkpoint.setup.has_border(network, &border.owners, border.local).then_some(None)?,
+            false => Some(BorderMap::new(&checkpoint.setup, &context.setup, &translation)?),
+        };
         if !Arc::ptr_eq(old, model) {
             let representatives = context.setup.classes.iter().map(|destinations| destinations[0]).collect_vec();
             let is_repairable = |difference: &Difference| {
                 old.compiled_policy() == model.compiled_policy()
                     || is_narrow(difference, representatives.len(), network.arc_count())
             };
-            let translation = Translation::new(old.network(), network);
             difference = Some(Difference::new(old, model, &translation, &representatives).filter(is_repairable)?);
         }
         let mut returned_arc_count = 0;
@@ -79,16 +85,36 @@ impl<'a> Transition<'a> {
                 }
             }
         }
+        let unlinked_routers: HashSet<_> = border_map.iter().flat_map(BorderMap::list_unlinked_routers).collect();
         let hosted_arcs = context.graph.format.routers.iter().flat_map(|&router| network.get_incoming_arcs(router));
         let refiltered_arcs = (hosted_arcs.map(|arc| arc ^ 1))
-            .filter(|&arc| checkpoint.setup.is_unfiltered(arc) != context.setup.is_unfiltered(arc))
+            .filter(|&arc| {
+                let was_unfiltered =
+                    translation.find_old_arc(arc).is_some_and(|old| checkpoint.setup.is_unfiltered(old));
+                was_unfiltered != context.setup.is_unfiltered(arc)
+                    || unlinked_routers.contains(&network.get_sender(arc))
+            })
             .filter_map(|arc| Some((border.find_export(network.get_sender(arc), network.get_receiver(arc))?, arc)))
             .collect();
-        Some(Self { context, difference, lost_arcs, refiltered_arcs, returned_arc_count })
+        Some(Self { context, translation, border_map, difference, lost_arcs, refiltered_arcs, returned_arc_count })
     }
 
-    /// Returns the seeds of block `index`. It is opened only if they depend on weights.
-    pub(super) fn find_seeds(&self, index: usize, stored: &Arc<StoredBlock>, pool: &Pool<Box<OpenBlock>>) -> Seeds {
+    /// Returns the `stored` routes of block `index` for the new border, and their seeds.
+    pub(super) fn prepare_block(
+        &self,
+        index: usize,
+        stored: Arc<StoredBlock>,
+        pool: &Pool<Box<OpenBlock>>,
+    ) -> (Arc<StoredBlock>, Seeds) {
+        let translated = self.border_map.as_ref().map(|map| map.translate_block(&stored));
+        let (stored, broken_routes) = translated.map_or((stored, Vec::new()), |(block, routes)| (block.into(), routes));
+        let mut seeds = self.find_seeds(index, &stored, pool);
+        seeds.reweighted.extend(broken_routes);
+        (stored, seeds)
+    }
+
+    /// The block is opened only if its seeds depend on weights.
+    fn find_seeds(&self, index: usize, stored: &Arc<StoredBlock>, pool: &Pool<Box<OpenBlock>>) -> Seeds {
         let (context, class_ids) = (self.context, self.context.setup.order.get_classes(index));
         let (model, graph, border, mut seeds) = (context.model(), &context.graph, context.border(), Seeds::default());
         let find_selected_lanes =

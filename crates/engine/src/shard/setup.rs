@@ -26,13 +26,15 @@ impl ShardSetup {
     /// Sets up shard `local`. `owners` has the shard of each router. `previous` only saves time.
     pub fn new(model: Arc<Model>, owners: &[WorkerIndex], local: WorkerIndex, previous: Option<&Self>) -> Self {
         let network = model.network();
-        let previous = previous.filter(|previous| previous.has_border(network, owners, local));
-        let border = match previous {
+        let has_same_registers = |old: &&Self| old.model.layout.registers == model.layout.registers;
+        let same_border = previous.filter(|previous| previous.has_border(network, owners, local));
+        let border = match same_border {
             Some(previous) => previous.border.clone(),
             None => Arc::new(Border::new(network, owners.into(), local)),
         };
-        let previous = previous.filter(|old| old.model.layout.registers == model.layout.registers);
-        let schedule = previous.map_or_else(|| model.full_graph().clone(), |old| old.schedule.clone());
+        let schedule =
+            same_border.filter(has_same_registers).map_or_else(|| model.full_graph(), |old| &old.schedule).clone();
+        let previous = previous.filter(has_same_registers);
         let find_classes = || {
             let destinations = network.list_destinations().collect_vec();
             let Some(old) = previous else { return Classes::new(&model, &destinations) };
@@ -45,7 +47,7 @@ impl ShardSetup {
             None => find_classes().into(),
         };
         let classes = model.all_classes.get_or_init(load_classes).clone();
-        let order = match previous.filter(|old| Arc::ptr_eq(&old.classes, &classes)) {
+        let order = match same_border.filter(|old| Arc::ptr_eq(&old.classes, &classes)) {
             Some(old) => old.order.clone(),
             None => BlockOrder::new(network, owners, &classes).into(),
         };

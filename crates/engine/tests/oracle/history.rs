@@ -47,7 +47,7 @@ fn each_version_of_a_random_chain_equals_a_fresh_run() {
             assert_eq!(get_state(&simulation), get_state(&expected));
 
             driver.model = simulation.model().clone();
-            driver.owners = (0..network.router_count() as u32).map(|router| router % 3).collect();
+            driver.place_routers_by_name();
             assert_eq!(
                 compute_encoding_hash(&driver.model),
                 compute_encoding_hash(expected.model()),

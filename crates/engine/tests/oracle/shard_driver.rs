@@ -59,6 +59,14 @@ impl ShardDriver {
         }
     }
 
+    /// Gives each router an owner that does not change with the inventory.
+    pub(crate) fn place_routers_by_name(&mut self) {
+        let network = self.model.network();
+        let get_owner =
+            |router| network.get_router_name(router).bytes().map(u32::from).sum::<u32>() % self.shards.len() as u32;
+        self.owners = (0..network.router_count() as u32).map(get_owner).collect();
+    }
+
     fn is_connected(&self, left: WorkerIndex, right: WorkerIndex) -> bool {
         left == right || !(self.cuts.contains(&[left, right]) || self.cuts.contains(&[right, left]))
     }

@@ -232,11 +232,32 @@ fn shards_match_the_oracle_after_edits() {
         let mut driver = ShardDriver::new(create_model(&edits.policy, &edits.network), Arc::default(), worker_count);
         for _ in 0..8 {
             driver.model = create_model(&edits.policy, &edits.network);
-            driver.owners = (0..edits.network.router_count() as u32).map(|router| router / 2 % worker_count).collect();
+            driver.place_routers_by_name();
             driver.assert_convergence(&mut edits.rng);
             edits.apply_random_change();
         }
     });
+}
+
+#[test]
+fn another_link_or_router_in_the_inventory_costs_a_fraction_of_a_run_from_empty_tables() {
+    let rng = &mut create_rng(0);
+    let (mut driver, _) = converge_regions(rng);
+    driver.place_routers_by_name();
+    driver.converge_shards(rng);
+    let (full_byte_count, policy, files) =
+        (driver.byte_count, driver.model.policy().clone(), driver.model.network().to_files());
+    let [last_router, last_link] = [&files.routers, &files.links].map(|text| text.lines().last().unwrap());
+    let [name, linked_name] = [last_router, last_link].map(|line| line.split(',').next().unwrap());
+    let routers = format!("{}{}\n", files.routers, last_router.replacen(name, "added", 1));
+    let more_links = format!("{}{}\n", files.links, last_link.replacen(linked_name, "added", 1));
+    let fewer_links = files.links.replace(&format!("{last_link}\n"), "");
+    for (routers, links) in [(&routers, &more_links), (&files.routers, &fewer_links), (&files.routers, &files.links)] {
+        driver.model = create_model(&policy, &Network::from_csv(routers, links, &files.destinations).unwrap());
+        driver.place_routers_by_name();
+        driver.assert_convergence(rng);
+        assert!(driver.byte_count < full_byte_count / 10, "{} of {full_byte_count} bytes", driver.byte_count);
+    }
 }
 
 #[test]
