@@ -23,7 +23,7 @@ pub use computation::run_computation;
 pub use deadline::{Deadline, limit_write};
 pub use error::{ApiError, ApiResult, ErrorKind};
 pub use metaroute_protocol::types::*;
-pub use read_conversion::{format_routes, to_audit_report};
+pub use read_conversion::{format_routes, parse_routes_request, to_audit_report};
 pub use regions::{Region, RegionGraph, RegionLink};
 pub use server::{serve_controller, serve_worker};
 pub use service::{Caller, ControlPlane, CsvStream, NetworkReader};

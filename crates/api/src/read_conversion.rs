@@ -1,8 +1,8 @@
 //! Converts the results of reads to the types of the HTTP API.
 
 use crate::{ApiError, ApiResult};
-use metaroute_analysis::{Lookup, PhaseReport, write_routes_csv};
-use metaroute_protocol::{AuditReport, LocalReport, ReadError, RoutesResponse, ViewReport};
+use metaroute_analysis::{Lookup, PhaseReport, parse_lookups, write_routes_csv};
+use metaroute_protocol::{AuditReport, LocalReport, Query, ReadError, RoutesRequest, RoutesResponse, ViewReport};
 
 impl From<ReadError> for ApiError {
     fn from(error: ReadError) -> Self {
@@ -38,6 +38,14 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
         assertions: None,
         undecided_assertions: Vec::new(),
     })
+}
+
+/// Returns the lookups of `request` and their query. It parses on a blocking thread.
+pub async fn parse_routes_request(request: RoutesRequest) -> ApiResult<(Vec<Lookup>, Query)> {
+    let key = request.state_id.as_deref().map(str::parse).transpose().map_err(ApiError::bad_input)?;
+    let task = tokio::task::spawn_blocking(move || parse_lookups("prefixes", &request.prefixes));
+    let lookups = task.await.map_err(ApiError::internal)?.map_err(ApiError::bad_input)?;
+    Ok((lookups.clone(), Query::Routes(lookups, key)))
 }
 
 /// Formats the routes CSV for the `lookups` of the query, on a blocking thread.

@@ -10,7 +10,7 @@ use metaroute_engine::{Selection, ShardAudit};
 use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Connectivity, Outage, Placement, Roster, ShardId, WorkerId};
+use crate::{Connectivity, Outage, Placement, Roster, ShardId, StateKey, WorkerId};
 
 /// The most (prefix, router) pairs in one [`Query::Routes`].
 pub const MAX_ROUTE_COUNT: usize = 4_000_000;
@@ -70,8 +70,9 @@ pub enum Query {
     Totals,
     /// The totals of a new audit of the stored tables.
     Audit,
-    /// The selections of every live router for these prefixes and addresses.
-    Routes(Vec<Lookup>),
+    /// The selections of every live router for these prefixes and addresses. With a key, they are from that state of an
+    /// earlier read if it is still kept.
+    Routes(Vec<Lookup>, Option<StateKey>),
 }
 
 impl Query {
@@ -80,9 +81,14 @@ impl Query {
         *self != Self::Audit
     }
 
+    /// Returns the earlier state that the query asks for.
+    pub fn get_state_key(&self) -> Option<StateKey> {
+        if let Self::Routes(_, key) = *self { key } else { None }
+    }
+
     /// Fails if the query covers more than [`MAX_ROUTE_COUNT`] pairs.
     pub fn check_size(&self, network: &Network) -> Result<(), ReadError> {
-        let Self::Routes(lookups) = self else { return Ok(()) };
+        let Self::Routes(lookups, _) = self else { return Ok(()) };
         let route_count = find_destinations(network, lookups).len().max(lookups.len()) * network.router_count();
         if route_count > MAX_ROUTE_COUNT { Err(ReadError::TooLarge { route_count }) } else { Ok(()) }
     }

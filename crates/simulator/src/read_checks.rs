@@ -25,7 +25,7 @@ impl Cluster {
             0 => Request::GetStatus,
             1 => Request::ListSamples,
             2 => create_read(Query::Totals),
-            3 => create_read(Query::Routes(lookups)),
+            3 => create_read(Query::Routes(lookups, None)),
             _ => create_read(Query::Audit),
         };
         self.send_read(request, drop);

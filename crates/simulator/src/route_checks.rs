@@ -33,7 +33,7 @@ impl Intent {
         let oracle =
             self.solve_component(&connectivity.members, |worker, peer| connectivity.is_connected(worker, peer));
         oracle.assert_totals(&report.audit.to_totals());
-        let Query::Routes(lookups) = query else { return };
+        let Query::Routes(lookups, _) = query else { return };
         let is_hosted = |router| connectivity.members.contains(&self.placement.owners[router as usize]);
         let is_live = |&router: &u32| network.is_router_live(router) && is_hosted(router);
         let rows: Vec<_> = report.list_routes(network, lookups).collect();

@@ -31,7 +31,8 @@ pub use interface::*;
 use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
-    LogPosition, NetworkCache, Roster, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus,
+    LogPosition, NetworkCache, RecentStates, Roster, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage,
+    WorkerStatus,
 };
 pub use reads::RunningState;
 pub use rollouts::{ResolveTask, Resolved};
@@ -92,6 +93,7 @@ pub struct Leader {
     rollouts: RolloutQueue,
     writes: Vec<PendingWrite>,
     reads: BTreeMap<RequestId, PendingRead>,
+    read_intents: RecentStates<Arc<Intent>>,
     status_requests: Vec<RequestId>,
     last_read_id: u64,
     outputs: Vec<Output>,
@@ -124,6 +126,7 @@ impl Leader {
             rollouts: RolloutQueue::default(),
             writes: Vec::new(),
             reads: BTreeMap::new(),
+            read_intents: RecentStates::default(),
             status_requests: Vec::new(),
             last_read_id: options.first_number,
             outputs: Vec::new(),

@@ -7,7 +7,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Event;
 use metaroute_protocol::{
     Blob, ControllerMessage, LocalReport, NodeState, Outage, Query, RETURN_TIMEOUT, ReadError, ReadId, ReadRequest,
-    Roster, ShardId, TableStatus, ViewReport, WorkerId,
+    Roster, ShardId, StateKey, TableStatus, ViewReport, WorkerId,
 };
 
 use super::{Intent, Leader, Output, Response};
@@ -52,7 +52,7 @@ pub(super) struct PendingRead {
     pub(super) min_epoch: u64,
     start_time: Option<Duration>,
     deadline: Duration,
-    /// The intents from `min_epoch` on that were published while the read waited.
+    /// The intents from `min_epoch` on that were published while the read waited, after the one that its query asks for.
     intents: Vec<Arc<Intent>>,
     /// The components that have answered.
     report: Option<ViewReport>,
@@ -106,6 +106,7 @@ impl Leader {
     }
 
     pub(super) fn advance_reads(&mut self) {
+        self.read_intents.release_expired(self.now);
         for (id, mut read) in std::mem::take(&mut self.reads) {
             match self.advance_read(&mut read).transpose() {
                 Some(result) => self.send_response(id, result.map(Response::Read)),
@@ -135,6 +136,9 @@ impl Leader {
         if epoch < read.min_epoch {
             return Ok(None);
         }
+        if read.intents.is_empty() {
+            read.intents.extend(read.query.get_state_key().and_then(|key| self.read_intents.get_state(key)).cloned());
+        }
         if read.intents.last().is_none_or(|last| !Arc::ptr_eq(last, &intent)) {
             read.intents.push(intent);
         }
@@ -158,11 +162,19 @@ impl Leader {
         // A report of all workers stands even if they have moved on. One of some cannot be completed then.
         let stale =
             read.report.take_if(|report| uncovered.is_none() || (report.version, report.epoch) != (version, epoch));
+        let has_stale_report = stale.is_some();
         if let Some(report) = stale.filter(|_| uncovered.is_none())
             && let Some(intent) =
                 read.intents.iter().rfind(|intent| (intent.version, intent.epoch) == (report.version, report.epoch))
         {
+            if let Query::Routes(..) = read.query {
+                let key = StateKey { version: report.version, epoch: report.epoch };
+                self.read_intents.record_read(self.now, key, intent.clone());
+            }
             return Ok(Some(Ok(RunningState::new(report, intent.clone(), self.roster.clone()))));
+        }
+        if has_stale_report && let Query::Routes(_, key) = &mut read.query {
+            *key = None;
         }
         let Some(&shard) = uncovered.or(serving.keys().next()) else { return Ok(None) };
         let worker = self.state.fleet.hosts[&shard].worker;

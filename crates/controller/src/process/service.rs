@@ -7,7 +7,7 @@ use crate::{
     state::{RESTORED_TOKENS_KEY, State, Tokens, format_action_key, format_fingerprint_key},
 };
 use itertools::Itertools;
-use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task, parse_lookups};
+use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task};
 use metaroute_api::*;
 use metaroute_network::{EventScript, Network};
 use metaroute_protocol::Query;
@@ -128,9 +128,10 @@ impl NetworkReader for Service {
         Ok(report)
     }
 
-    async fn read_routes(&self, RoutesRequest { prefixes, timeout }: RoutesRequest) -> ApiResult<RoutesResponse> {
-        let lookups = run_computation(move || Ok(parse_lookups("prefixes", &prefixes)?)).await?;
-        format_routes(self.0.read_network(Query::Routes(lookups.clone()), timeout).await??.local, lookups).await
+    async fn read_routes(&self, request: RoutesRequest) -> ApiResult<RoutesResponse> {
+        let timeout = request.timeout;
+        let (lookups, query) = parse_routes_request(request).await?;
+        format_routes(self.0.read_network(query, timeout).await??.local, lookups).await
     }
 }
 

@@ -84,6 +84,27 @@ fn routes_of_two_states_are_never_joined() {
 }
 
 #[test]
+fn routes_are_of_one_state_although_events_arrive() {
+    let cluster = TestCluster::start();
+    let prefixes: String = (0..3000).map(|index| format!("10.{}.{}.0/24\n", index / 256, index % 256)).collect();
+    let (prefixes, config) = (cluster.write_file("many.txt", &prefixes), cluster.directory.path().join("cluster.toml"));
+    for (source, event) in [("--timeout=60", "isolate region=r01"), ("--node=worker-2", "heal")] {
+        let expected = cluster.run_command(&[&"routes", &"--prefixes", &prefixes]).assert_status(0).stdout;
+        let mut command = create_command(&[&"routes", &source, &"--prefixes", &prefixes, &"--cluster", &config]);
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+        // The output of the first batch fills the pipe.
+        child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        cluster.run_json(0, &[&"inject", &cluster.write_file("events.txt", event)]);
+        let output = child.wait_with_output().unwrap();
+        assert!(output.status.success() && output.stdout == expected.as_bytes()[1..], "{source}");
+        assert!(
+            cluster.run_command(&[&"routes", &"--prefixes", &prefixes]).stdout != expected,
+            "{event} changes no route"
+        );
+    }
+}
+
+#[test]
 fn events_file_is_validated_first_and_its_rollouts_pass_the_gate() {
     let cluster = TestCluster::start();
     let events = cluster.write_file("bad.txt", "isolate region=r01\nwait\nrouter-crash missing-1\n");

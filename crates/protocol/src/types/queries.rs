@@ -46,6 +46,9 @@ pub struct AuditReport {
 pub struct RoutesRequest {
     /// The text of a prefixes file: one prefix or address a line.
     pub prefixes: String,
+    /// The `Metaroute-State-Id` of a response of the last 30 s. The routes are from that state if it is still kept.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_id: Option<String>,
     #[serde(default)]
     pub timeout: Timeout,
 }

@@ -162,12 +162,12 @@ fn routes_have_the_paths_of_the_oracle() {
     let mut cluster = Cluster::start_converged();
     let intent = cluster.leader.get_intent();
     let lookups = [Lookup::Prefix(intent.network.get_prefix(7)), "203.0.113.0/24".parse().unwrap()];
-    let query = Query::Routes(lookups[..1].to_vec());
+    let query = Query::Routes(lookups[..1].to_vec(), None);
     intent.assert_report(&cluster.read_component(2, query.clone()).unwrap(), &query);
-    let report = cluster.read_component(2, Query::Routes(lookups[1..].to_vec())).unwrap();
+    let report = cluster.read_component(2, Query::Routes(lookups[1..].to_vec(), None)).unwrap();
     let statuses: Vec<_> = report.list_routes(&intent.network, &lookups[1..]).map(|row| row.status).collect();
     assert_eq!(statuses, vec![RouteStatus::Prohibited; intent.network.router_count()]);
-    let result = cluster.read_component(2, Query::Routes(vec![lookups[0]; 60_000]));
+    let result = cluster.read_component(2, Query::Routes(vec![lookups[0]; 60_000], None));
     assert_eq!(result, Err(ReadError::TooLarge { route_count: 4_800_000 }));
 }
 

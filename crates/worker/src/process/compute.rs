@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
 use metaroute_engine::Progress;
@@ -23,12 +24,14 @@ const BACKGROUND_NICE_INCREMENT: i32 = 5;
 const IDLE_NICE_INCREMENT: i32 = 19;
 /// For this long after its start, a verdict gets the cores of the tasks that it overtakes.
 const THROTTLE_DURATION: Duration = Duration::from_millis(250);
+/// Routing takes a step at least this often, in which it releases the states of past reads.
+const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A kind of threads, their number, and whether they run at idle priority.
 type PoolKey = (Pool, usize, bool);
 
 pub(super) struct Compute {
-    routing_inputs: mpsc::UnboundedSender<RoutingInput>,
+    routing_inputs: Sender<RoutingInput>,
     thread_count: usize,
     /// The threads that the slices of one job may use together on this machine.
     max_thread_count: usize,
@@ -57,12 +60,12 @@ impl Compute {
         let thread_count = config.settings.thread_count.map_or(thread_share, usize::from);
         let routing = Routing::new(options.id, options.boot_id, caches.clone());
         // The limit on open groups bounds this queue.
-        let ((routing_inputs, receiver), outputs) = (mpsc::unbounded_channel(), inputs.clone());
+        let ((routing_inputs, receiver), outputs) = (channel(), inputs.clone());
         // rayon aborts the process if a panic leaves `run_routing`, so a worker never sends heartbeats without routing.
         configure_pool("routing", thread_count.min(thread_share))
             .start_handler(|_| set_panic_caught(true))
             .build()?
-            .spawn(move || run_routing(routing, receiver, &outputs));
+            .spawn(move || run_routing(routing, &receiver, &outputs));
         Ok(Self {
             routing_inputs,
             thread_count,
@@ -169,10 +172,14 @@ fn lower_thread_priority(increment: i32) {
     }
 }
 
-fn run_routing(mut routing: Routing, mut inputs: mpsc::UnboundedReceiver<RoutingInput>, outputs: &mpsc::Sender<Input>) {
+fn run_routing(mut routing: Routing, inputs: &Receiver<RoutingInput>, outputs: &mpsc::Sender<Input>) {
     let (start_time, mut pacer) = (Instant::now(), MessagePacer::default());
-    while let Some(input) = inputs.blocking_recv() {
-        routing.handle_input(input);
+    loop {
+        match inputs.recv_timeout(IDLE_STEP_INTERVAL) {
+            Ok(input) => routing.handle_input(input),
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
         loop {
             std::thread::sleep(pacer.get_delay(start_time.elapsed()));
             while let Ok(input) = inputs.try_recv() {

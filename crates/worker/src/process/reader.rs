@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use metaroute_analysis::parse_lookups;
-use metaroute_api::{ApiError, ApiResult, NetworkReader, async_trait, format_routes, to_audit_report};
+use metaroute_api::{
+    ApiError, ApiResult, NetworkReader, async_trait, format_routes, parse_routes_request, to_audit_report,
+};
 use metaroute_policy::compile;
 use metaroute_protocol::{
     AuditReport, AuditRequest, Blob, Identity, LocalReport, NodeState, NodeStatus, Placement, Query, ReadError,
@@ -130,9 +131,8 @@ impl NetworkReader for Reader {
     }
 
     async fn read_routes(&self, request: RoutesRequest) -> ApiResult<RoutesResponse> {
-        let task = tokio::task::spawn_blocking(move || parse_lookups("prefixes", &request.prefixes));
-        let lookups = task.await.map_err(ApiError::internal)?.map_err(ApiError::bad_input)?;
-        let report = self.read_component(Query::Routes(lookups.clone()), request.timeout.to_duration()).await?;
-        format_routes(report, lookups).await
+        let timeout = request.timeout.to_duration();
+        let (lookups, query) = parse_routes_request(request).await?;
+        format_routes(self.read_component(query, timeout).await?, lookups).await
     }
 }

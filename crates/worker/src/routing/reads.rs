@@ -3,14 +3,17 @@
 //! A read names the view that its first worker has converged in. Each member answers from the stable state of that view,
 //! even if it has begun the next, so the reports are parts of one state. If a member no longer has that state, the read
 //! starts again in a later view. A read that accepts the previous state may start before its first worker has converged
-//! again, so it fails if any member has lost a session of that state.
+//! again, so it fails if any member has lost a session of that state. A read of routes may also ask for the state of an
+//! earlier one, which each member keeps for a while.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use metaroute_engine::ShardAudit;
-use metaroute_protocol::{LocalReport, Query, ReadError, ReadRequest, ViewReport, WorkerId, find_destinations};
+use metaroute_protocol::{
+    LocalReport, Query, ReadError, ReadRequest, RecentStates, StateKey, ViewReport, WorkerId, find_destinations,
+};
 
 use super::convergence::StableState;
 use super::message::{Body, Header, ReadKey, ReadMessage};
@@ -53,6 +56,8 @@ pub(super) struct ClientRead {
     /// The view in which it last started.
     last_header: Option<Header>,
     accepts_previous_state: bool,
+    /// The earlier state that the query asks for, until the read has failed there.
+    state_key: Option<StateKey>,
 }
 
 #[derive(Default)]
@@ -61,11 +66,20 @@ pub(super) struct Reads {
     pub(super) requests: BTreeMap<u64, ClientRead>,
     in_progress: BTreeMap<(ReadKey, Header), ViewRead>,
     cached_audit: Option<CachedAudit>,
+    recent_states: RecentStates<Arc<StableState>>,
 }
 
 impl Reads {
     pub(super) fn insert_request(&mut self, number: u64, request: ReadRequest) {
-        self.requests.insert(number, ClientRead { request, last_header: None, accepts_previous_state: false });
+        self.requests.insert(
+            number,
+            ClientRead {
+                state_key: request.query.get_state_key(),
+                request,
+                last_header: None,
+                accepts_previous_state: false,
+            },
+        );
     }
 
     pub(super) fn accept_previous_state(&mut self, number: u64) {
@@ -103,13 +117,15 @@ impl Reads {
         prepared: Option<&VersionTable>,
         sessions: &mut PeerSessions,
     ) -> bool {
-        if let Some(table) = active
-            && let Some(state) = table.get_previous_state()
-        {
-            self.start_reads(state, table.get_current_state().is_some(), sessions);
+        self.recent_states.release_expired(now);
+        match active {
+            Some(table) => self.start_reads(table, sessions),
+            None => self.recent_states = RecentStates::default(),
         }
         for (&(key, header), read) in self.in_progress.iter_mut().filter(|(_, read)| read.state.is_none()) {
-            read.state = active.and_then(|table| table.stable.clone()).filter(|state| state.view.header == header);
+            let recent = read.query.get_state_key().and_then(|key| self.recent_states.get_state(key));
+            let mut states = active.and_then(|table| table.stable.as_ref()).into_iter().chain(recent);
+            read.state = states.find(|state| state.view.header == header).cloned();
             let Some(state @ StableState { view, .. }) = read.state.as_deref() else {
                 read.has_failed = !active.into_iter().chain(prepared).any(|table| table.is_in_view(header));
                 continue;
@@ -130,13 +146,21 @@ impl Reads {
         !sessions.outputs.is_empty() || self.answer_query(now, sessions.local)
     }
 
-    fn start_reads(&mut self, state: &StableState, is_current: bool, sessions: &mut PeerSessions) {
-        let (header, local) = (state.view.header, sessions.local);
+    fn start_reads(&mut self, table: &VersionTable, sessions: &mut PeerSessions) {
+        let local = sessions.local;
         for (number, mut read) in std::mem::take(&mut self.requests) {
-            let request = &read.request;
-            if read.last_header != Some(header)
-                && (is_current || read.accepts_previous_state)
-                && (header.epoch, header.version) >= (request.min_epoch, request.min_version)
+            let has_failed =
+                read.last_header.is_some_and(|header| !self.in_progress.contains_key(&((local, number), header)));
+            read.state_key.take_if(|_| has_failed);
+            let (request, accepts_previous_state) = (&read.request, read.accepts_previous_state);
+            let is_acceptable = |state: &&Arc<StableState>| {
+                (table.get_current_state().is_some() || accepts_previous_state)
+                    && (state.view.header.epoch, state.view.header.version) >= (request.min_epoch, request.min_version)
+            };
+            let recent = read.state_key.and_then(|key| self.recent_states.get_state(key));
+            if let Some(state) = recent.or(table.get_previous_state().filter(is_acceptable))
+                && let header = state.view.header
+                && read.last_header != Some(header)
                 && self.in_progress.values().filter(|read| read.requester.is_none()).count() < MAX_STARTED_COUNT
             {
                 let membership = state.placement.members.get(&local).ok_or(ReadError::NotMember(local));
@@ -167,6 +191,13 @@ impl Reads {
             }
             _ => read_state(state, query, local),
         });
+        if let Query::Routes(..) = query {
+            self.recent_states.record_read(
+                now,
+                StateKey { version: header.version, epoch: header.epoch },
+                state.clone(),
+            );
+        }
         for (_, other) in waiting.filter(|(key, other)| key.1 == *header && other.query == *query) {
             other.local_report = Some(report.clone());
         }
@@ -212,7 +243,7 @@ fn read_state(
     audit.totals.route_change_count = totals.route_change_count;
     let mut report = ViewReport { version, epoch, audit, convergence_time: *convergence_time, ..ViewReport::default() };
     report.connectivity.add_member(local, &view.missing_peers);
-    if let (Query::Routes(lookups), Some(shard)) = (query, shard) {
+    if let (Query::Routes(lookups, _), Some(shard)) = (query, shard) {
         let destinations = find_destinations(network, lookups);
         for router in placement.list_routers(local).filter(|&router| network.is_router_live(router)) {
             let selections = destinations.iter().map(|&destination| shard.get_selection(router, destination));

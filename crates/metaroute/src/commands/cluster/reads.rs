@@ -113,13 +113,14 @@ impl RoutesArguments {
         Ok(ExitStatus::Success)
     }
 
-    /// Reads many routes in several requests, and fails if the network changes between them. Returns whether their version
-    /// is confirmed.
+    /// Reads many routes in several requests, and fails if the state of the first is lost before the last. Returns whether
+    /// their version is confirmed.
     fn write_routes(&self, lookups: &[Lookup], mut output: impl Write) -> anyhow::Result<bool> {
         // Each client is dropped before its result is written, which clears its spinner.
         let connect = || self.source.connect("Reading routes");
-        let read_batch = |batch: &[Lookup]| {
-            let request = RoutesRequest { prefixes: batch.iter().join("\n"), timeout: self.source.cluster.timeout };
+        let read_batch = |batch: &[Lookup], state_id| {
+            let request =
+                RoutesRequest { prefixes: batch.iter().join("\n"), state_id, timeout: self.source.cluster.timeout };
             anyhow::Ok(connect()?.read_routes(&request)?)
         };
         let timer = self.source.cluster.get_timer();
@@ -128,14 +129,14 @@ impl RoutesArguments {
         let mut router_count = connect()?.get_status()?.router_count;
         if router_count == 0 {
             // An empty read waits until a recovering node has the inventory.
-            read_batch(&[])?;
+            read_batch(&[], None)?;
             router_count = connect()?.get_status()?.router_count;
         }
         let mut batches = lookups.chunks(BATCH_ROW_COUNT.div_ceil(router_count.max(1)));
-        let first = read_batch(batches.next().unwrap_or_default())?;
+        let first = read_batch(batches.next().unwrap_or_default(), None)?;
         write_rows(&first.csv)?;
         for batch in batches {
-            let routes = read_batch(batch).context("the output is incomplete")?;
+            let routes = read_batch(batch, Some(first.state_id.clone())).context("the output is incomplete")?;
             if routes.state_id != first.state_id {
                 return Err(
                     ApiError::unavailable("the network changed during the read; the output is incomplete").into()
