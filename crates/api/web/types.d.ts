@@ -157,6 +157,7 @@ type AssertionResult = {
   warning: string | null;
   no_alternative_count: number;
   measured_value: number | null;
+  router?: string | null;
   example: RouteExample | null;
 };
 type SourceDiff = {

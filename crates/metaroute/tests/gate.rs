@@ -1207,3 +1207,17 @@ fn change_that_divides_a_demand_otherwise_reports_the_difference_of_the_versions
         }
     }
 }
+
+#[test]
+fn removing_a_filter_can_exceed_a_limit_on_routes() {
+    let changed = create_star("0.0.0.0/0,far 10.0.0.0/24,far 10.0.1.0/24,far");
+    let base = changed.add_rule(r#"deny router.name == "near" and prefix in [0.0.0.0/0 ge 1]"#);
+    let report = assert_findings([&base, &changed], "max routes 2 from region=east", &[], &["assertion"]);
+    let expected = "assertion `max routes 2 from region=east` failed, such as 3 routes at near \
+        (--allow 'assertion from name=near' accepts that)";
+    assert_eq!(report["gate_reason"], expected);
+    assert_eq!(report["assertions"][0]["preexisting_count"], 1);
+    assert_findings([&base, &changed], "max routes 2 from region=east", &["--allow", "assertion from name=near"], &[]);
+    assert_findings([&base, &changed], "max routes 3", &[], &[]);
+    assert_findings([&changed, &base], "max routes 0", &["--allow-loss"], &[]);
+}

@@ -26,6 +26,10 @@ pub struct AssertionResult {
     pub measured_value: Option<u64>,
     /// For `max utilization`, whose counts are of link directions: the busiest one that violates it, a new one if any.
     pub link: Option<LinkLoad>,
+    /// For `max routes`, whose counts are of routers: the violating one with the most routes, a new one if any.
+    /// `measured_value` is its number of routes.
+    #[serde(default)]
+    pub router: Option<String>,
     /// A router or column that the assertion names and that the change removes. The assertion then fails.
     pub error: Option<String>,
     /// Why the assertion checks less than it seems to.

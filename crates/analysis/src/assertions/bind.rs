@@ -239,6 +239,7 @@ impl<'a> Binder<'a> {
                 self.checks.increase_limits.push(entry);
                 (vec![Test::Deferred], None)
             }
+            Rule::RouteCount(_) => (vec![Test::Deferred], None),
             Rule::Utilization(_) => {
                 let error = network.demands().is_none().then(|| format!("the network has no {DEMANDS_FILE}"));
                 let has_capacity = (0..network.arc_count() as ArcId).any(|arc| network.get_capacity(arc).is_some());

@@ -78,7 +78,7 @@ pub(super) enum Test {
     Unavoidable,
     /// Routes equal those of the base, except to these prefixes.
     Unchanged(PrefixList),
-    /// Decided from the sums of both sides, or from link loads.
+    /// Decided from the sums of both sides, or from the merged output.
     Deferred,
 }
 

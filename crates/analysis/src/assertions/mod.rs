@@ -9,6 +9,7 @@ mod difference;
 mod fallback;
 mod increase;
 mod lanes;
+mod limits;
 mod measure;
 mod outcomes;
 mod parse;
@@ -17,7 +18,6 @@ mod screen;
 mod selection;
 mod sweeps;
 mod transit;
-mod utilization;
 
 use crate::Allowance;
 use crate::error::{AnalysisError, Result};
@@ -25,6 +25,7 @@ pub(crate) use check::{Check, CheckResults, Checks, Margins, Violation};
 pub(crate) use difference::CheckDifference;
 pub(crate) use increase::SumComparison;
 pub(crate) use lanes::{LaneChecker, LaneViolations};
+pub(crate) use limits::{RouterLimit, UtilizationLimit};
 pub(crate) use measure::UNKNOWN_SUM;
 use metaroute_network::{Network, hash_text, list_content_lines};
 use metaroute_policy::{Sources, compile};
@@ -34,7 +35,6 @@ pub(crate) use results::{AssertionOutputs, describe_failure};
 pub(crate) use screen::ViolationScreen;
 use serde::{Deserialize, Serialize};
 use std::cell::OnceCell;
-pub(crate) use utilization::UtilizationLimit;
 
 /// Each assertion can cost a pass over all routes.
 const MAX_ASSERTION_COUNT: usize = 10_000;
@@ -85,6 +85,8 @@ enum Rule {
     },
     /// No link's load exceeds this fraction of its capacity.
     Utilization(f64),
+    /// No router has more routes.
+    RouteCount(u64),
     /// Packets that are delivered still are after any single failure of these kinds.
     Survives(Vec<crate::FailureKind>),
     /// There is no route.

@@ -7,7 +7,7 @@ use metaroute_report::abbreviate_text;
 use metaroute_selector::{Clauses, parse_clauses};
 
 const USAGE: &str = "expected `reachable`, `unreachable`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
-    `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `survives KINDS`, `prohibited`, \
+    `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `max routes NUMBER`, `survives KINDS`, `prohibited`, \
     `valley-free`, `only-change PREFIXES` or `allow FINDING`, \
     then optionally `from ROUTERS` and `to PREFIXES`";
 
@@ -22,6 +22,7 @@ pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String
         ("max", [column, limit]) if column.eq_ignore_ascii_case("utilization") && limit.contains(['%', '.']) => {
             Rule::Utilization(parse_percentage(limit)? / 100.0)
         }
+        ("max", [column, limit]) if column.eq_ignore_ascii_case("routes") => Rule::RouteCount(parse_limit(limit)?),
         ("max", [column, limit]) => Rule::Maximum { column: column.to_lowercase(), limit: parse_limit(limit)? },
         ("max-increase", [column, limit]) => Rule::MaximumIncrease {
             column: column.to_lowercase(),
@@ -39,6 +40,9 @@ pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String
 
     if matches!(rule, Rule::Utilization(_)) && prefixes.is_some() {
         return Err("`max utilization` takes no `to`, because a link's load includes every destination".into());
+    }
+    if matches!(rule, Rule::RouteCount(_)) && prefixes.is_some() {
+        return Err("`max routes` takes no `to`, because a router's table includes every destination".into());
     }
     Ok(Assertion { line, text, rule, routers: routers.unwrap_or_default(), prefixes })
 }

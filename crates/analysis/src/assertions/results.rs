@@ -136,6 +136,7 @@ impl AssertionOutputs {
             measured_value: counter.get_measured_value().filter(|&sum| sum != UNKNOWN_SUM),
             example: counter.finish().example,
             link: None,
+            router: None,
             error,
             warning,
             is_partial: is_partial || self.partial_checks.contains(&check_index),

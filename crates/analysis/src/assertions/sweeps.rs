@@ -16,7 +16,10 @@ impl Assertions {
     pub(crate) fn list_path_checks(&self) -> Vec<usize> {
         let checks = self.items.iter().zip(self.list_check_indexes());
         let checks = checks.filter(|(assertion, _)| {
-            !matches!(assertion.rule, Rule::OnlyChange(_) | Rule::Survives(_) | Rule::Utilization(_))
+            !matches!(
+                assertion.rule,
+                Rule::OnlyChange(_) | Rule::Survives(_) | Rule::Utilization(_) | Rule::RouteCount(_)
+            )
         });
         checks.map(|(_, index)| index).collect()
     }

@@ -13,6 +13,7 @@ mod overloads;
 mod reassignment;
 
 mod redivision;
+mod route_limits;
 mod side;
 mod side_checks;
 mod side_traffic;
@@ -34,6 +35,7 @@ use metaroute_selector::RouterTable;
 use metaroute_selector::find_covering_destinations;
 pub use output::{Comparison, ComparisonOutput};
 use redivision::RedividedDemands;
+use route_limits::RouteCounts;
 use side::Side;
 use std::sync::Arc;
 use traffic::TrafficOutput;
@@ -73,6 +75,9 @@ fn check_without_base(
     let mut output = ComparisonOutput { traffic: TrafficOutput::from_side(&side), ..Default::default() };
     if !assertions.is_empty() {
         output.utilization_limits = assertions.list_utilization_limits(&side.index.checks);
+        let limits = assertions.list_route_limits(&side.index.checks);
+        output.route_counts =
+            (!limits.is_empty()).then(|| RouteCounts::new(limits, std::iter::empty(), side.list_route_counts()));
         output.counts.violations = AssertionOutputs::new(assertions, side.classes.network(), &side.index.checks, None);
         output.counts.violations.merge(side.count_violations(exemptions));
         output.counts.violations.merge(check_survival(&[(simulation, &side.index)], assertions, exemptions, progress)?);
@@ -98,8 +103,18 @@ fn compare_with_base(
     counts.violations.merge(AssertionOutputs::new(assertions, network, &new.index.checks, Some(&old.index.checks)));
     let versions = [(changed, &new.index), (&base.simulation, &old.index)];
     counts.violations.merge(check_survival(&versions, assertions, exemptions, progress)?);
+    let (diff, limits) = (
+        count_changes(&pair, [&old.classes, &new.classes], &prefixes),
+        assertions.list_route_limits(&new.index.checks),
+    );
+    let route_counts = (!limits.is_empty()).then(|| {
+        let base_counts =
+            old.list_route_counts().filter_map(|(router, count)| Some((pair.match_router(OLD, router)?, count)));
+        RouteCounts::new(limits, base_counts, diff.list_route_increases())
+    });
     Ok(ComparisonOutput {
-        diff: Some(count_changes(&pair, [&old.classes, &new.classes], &prefixes)),
+        diff: Some(diff),
+        route_counts,
         counts,
         utilization_limits: assertions.list_utilization_limits(&new.index.checks),
         unused_originations: list_unused_originations(&pair, &prefixes),

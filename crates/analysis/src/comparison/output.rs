@@ -3,6 +3,7 @@
 use super::counts::PathCounts;
 use super::overloads::LinkJudge;
 use super::reassignment::Reassignment;
+use super::route_limits::RouteCounts;
 use super::traffic::{TrafficComparison, TrafficOutput};
 use crate::assertions::{Checks, UtilizationLimit, describe_failure};
 use crate::diff::{CauseFinder, DiffOutput, NEW};
@@ -19,6 +20,8 @@ use serde::{Deserialize, Serialize};
 pub struct ComparisonOutput {
     pub(super) diff: Option<DiffOutput>,
     pub(super) counts: PathCounts,
+    /// `None` unless an assertion limits them.
+    pub(super) route_counts: Option<RouteCounts>,
     /// The added originations that no neighbor selects, and those of them that are known to be prohibited everywhere.
     pub(super) unused_originations: Vec<(DestinationId, RouterId)>,
     pub(super) rejected_originations: RouteCounter,
@@ -68,6 +71,7 @@ impl ComparisonOutput {
         self.traffic.iter_mut().chain(&mut self.traffic_of_base_demands).for_each(TrafficOutput::omit_capacities);
         self.counts.violations.omit_name_findings();
         self.utilization_limits.clear();
+        self.route_counts.iter_mut().for_each(|counts| counts.limits.clear());
     }
 
     pub(crate) fn needs_explanation(&self) -> bool {
@@ -104,6 +108,9 @@ impl ComparisonOutput {
         ];
         matrices.into_iter().flatten().for_each(|(traffic, other)| traffic.merge(other));
         self.counts.merge(other.counts);
+        if let Some((counts, other)) = self.route_counts.as_mut().zip(other.route_counts) {
+            counts.merge(other);
+        }
         self.unused_originations.extend(other.unused_originations);
         if self.utilization_limits.is_empty() {
             self.utilization_limits = other.utilization_limits;
@@ -162,6 +169,9 @@ impl ComparisonOutput {
             let result = results.iter_mut().find(|result| result.line == limit.line);
             result.into_iter().for_each(|result| judge.check_utilization(limit, result, &mut findings));
         }
+        findings.extend(
+            self.route_counts.iter().flat_map(|counts| counts.check_limits(&mut results, network, &self.exemptions)),
+        );
         let overloads = self.diff.as_ref().map(|_| judge.find_overloads(self.removes_demands, &mut findings));
         let traffic = matrices[0].as_ref();
         Comparison {

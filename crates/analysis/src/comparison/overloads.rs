@@ -59,7 +59,7 @@ impl LinkJudge<'_> {
         findings: &mut Vec<StateFinding>,
     ) {
         let is_selected = |arc| limit.is_router_checked[self.network.get_receiver(arc) as usize];
-        let (new, preexisting) = self.list_links_over(limit.fraction, is_selected);
+        let (new, preexisting) = self.list_links_over(limit.value, is_selected);
         findings.extend(self.list_findings(Subject::Assertion(limit.line), &new, |_| describe_failure(&result.text)));
         (result.violation_count, result.preexisting_count) =
             ((new.len() + preexisting.len()) as u64, preexisting.len() as u64);

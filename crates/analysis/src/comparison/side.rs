@@ -1,6 +1,7 @@
 //! One side of a comparison: a simulation with its packet classes, its checks and their cached results.
 
 use super::heads::list_heads;
+use super::route_limits::count_routes;
 use crate::Assertions;
 use crate::assertions::{CheckDifference, Checks, Margins, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, SimulationPair, match_destination};
@@ -46,6 +47,8 @@ pub(super) struct Side {
     /// By packet class, computed on first use.
     summaries: Vec<OnceLock<ClassSummary>>,
     pub(super) traffic: OnceLock<Loads>,
+    /// By router.
+    route_counts: OnceLock<Vec<u32>>,
 }
 
 impl Side {
@@ -109,7 +112,13 @@ impl Side {
             PacketClasses::add_covering_simulation(simulation, &index.checks.tree, destinations, previous, progress);
         let classes = PacketClasses::new(simulations, &index.checks.tree, &index.checks.owners, needs_parent);
         let summaries = std::iter::repeat_with(OnceLock::new).take(classes.len()).collect();
-        Self { index, classes, all_routers, summaries, traffic: OnceLock::new() }
+        Self { index, classes, all_routers, summaries, traffic: OnceLock::new(), route_counts: OnceLock::new() }
+    }
+
+    /// Returns each router with its number of routes in the slice.
+    pub(super) fn list_route_counts(&self) -> impl Iterator<Item = (RouterId, i64)> {
+        let counts = self.route_counts.get_or_init(|| count_routes(&self.classes.simulations[0]));
+        (0..).zip(counts.iter().map(|&count| i64::from(count)))
     }
 
     pub(super) fn is_checked(&self, check_index: usize, destination: DestinationId) -> bool {

@@ -98,6 +98,11 @@ impl DiffOutput {
         Self::new(DenseCounters { routers: vec![total], links: Vec::new() })
     }
 
+    /// Returns addends of the net change in the number of routes of each router.
+    pub(crate) fn list_route_increases(&self) -> impl Iterator<Item = (RouterId, i64)> {
+        self.routers.iter().map(|(router, ChangeCounts([lost, gained, _]))| (router, gained as i64 - lost as i64))
+    }
+
     /// Adds the changes of the routes to `prefix` to its group.
     pub(super) fn add_prefix(&mut self, prefix: IpNet, counts: ChangeCounts) {
         if counts != ChangeCounts::default() {

@@ -263,7 +263,7 @@ impl Reporter<'_> {
                 let utilization = evaluator.get_utilization(&changes[CHANGE], arc);
                 let exceeds = |other: Option<f64>| utilization > other.map(|other| other + UTILIZATION_TOLERANCE);
                 exceeds(evaluator.get_utilization(&LoadChange::default(), arc))
-                    && utilization > Some(limit.fraction)
+                    && utilization > Some(limit.value)
                     && limit.is_router_checked[self.network.get_receiver(arc) as usize]
                     && exceeds(
                         base.as_ref().and_then(|base| base.get_utilization(&changes[BASE], base.find_own_arc(arc)?)),

@@ -187,7 +187,10 @@ function createAssertions(results) {
       [createElement("code", result.text), createElement("p", result.error ?? result.warning)],
       [result.violation_count, result.no_alternative_count > 0 && [" (", result.no_alternative_count, " unavoidable)"]],
       result.preexisting_count,
-      [createExample(result.example), result.measured_value !== null && [", measured ", result.measured_value]],
+      [
+        result.router ?? createExample(result.example),
+        result.measured_value !== null && [", measured ", result.measured_value],
+      ],
     ]);
   return createTableCard("Assertions", ["Result", "Assertion", "#Violations", "#Also in the base", "Example"], rows);
 }

@@ -58,6 +58,18 @@ fn list_rows(result: &AssertionResult) -> Vec<(&'static str, String)> {
                 .then(|| ("  in the base", format!("{preexisting} of them are at least as busy without the change"))),
         );
     }
+    if let Some((router, route_count)) = result.router.as_ref().zip(result.measured_value) {
+        let [total, preexisting, route_count] =
+            format_counts([result.violation_count, result.preexisting_count, route_count]);
+        rows.push((
+            "  routers",
+            format!("{total}{}, such as {router} with {route_count} routes", qualify_state(result.phase)),
+        ));
+        rows.extend(
+            (result.preexisting_count > 0)
+                .then(|| ("  in the base", format!("{preexisting} of them have at least as many without the change"))),
+        );
+    }
     rows.extend(result.warning.clone().map(|warning| ("  warning", warning)));
     rows
 }

@@ -110,6 +110,36 @@ fn comparison_equals_walking_every_packet() {
 }
 
 #[test]
+fn route_limit_equals_counting_every_route() {
+    for_each_seed(200, |seed| {
+        let rng = &mut create_rng(seed);
+        let mut configuration = Configuration::generate(rng, 28, 1 + seed as usize % 12);
+        let (old_network, old_policy) = (configuration.build_network(), configuration.build_policy());
+        configuration.edit_policy(rng);
+        let network =
+            rng.random::<bool>().then(|| (configuration.edit_inventory(rng), configuration.build_network()).1);
+        let (network, policy) = (network.unwrap_or(old_network.clone()), configuration.build_policy());
+        let [old, new] = [(&old_network, &old_policy), (&network, &policy)].map(|(network, policy)| {
+            let routes = Walker::new(network, policy).routes.into_iter();
+            routes.filter(|(_, path)| !path.is_empty()).map(|((_, router), _)| router).counts()
+        });
+        let limit = new.values().max().map_or(0, |count| count.saturating_sub(rng.random_range(0..3)));
+        let violations = new.iter().filter(|&(router, &count)| count > limit && router != "n00").collect_vec();
+        let preexisting_count = violations.iter().filter(|&&(router, count)| old.get(router) >= Some(count)).count();
+        for (base, preexisting_count) in [(Some((&old_network, &old_policy)), preexisting_count), (None, 0)] {
+            let assertion = format!("max routes {limit} from name!=n00");
+            let result =
+                compare_states(base, (&network, &policy), &assertion, &[], rng.random_range(1..5)).assertions.remove(0);
+            assert_eq!(
+                [result.violation_count, result.preexisting_count],
+                [violations.len() as u64, preexisting_count as u64]
+            );
+            assert_eq!(result.measured_value, result.router.map(|router| new[&router] as u64));
+        }
+    });
+}
+
+#[test]
 fn sweep_equals_walking_every_packet_after_each_failure() {
     for_each_seed(10, |seed| {
         // The large cases have several blocks of classes and several slices of destinations.
