@@ -36,6 +36,16 @@ The repair of a single origin that filters its own customer still needs `--allow
 from a hijack. The `asn` of a router is not used in its place: all routers of a carrier share it, so every blackhole behind
 the carrier's aggregate would count as delivered.
 
+## Discarded packets
+
+An equal `origin_as` used to mean delivered at any prefix length. A carrier's aggregate and its longer prefixes have the same one,
+so `survives` passed the removal of a last backup, while BIRD had only an `unreachable` route there. Packets that end at a covering
+origination are now *discarded*, unless it is on a router of the owner, or has the owner's AS and a `class` that shows a neighbor
+outside the inventory. A default route of another AS therefore discards, which can refuse a safe change but passes no unsafe one.
+
+A removed prefix had the base's owner in some checks and the new owner in others, so `reachable` and `unreachable` could both fail
+for one packet. Every check now uses the changed inventory.
+
 ## Reversed decisions
 
 [The earlier entry](gate-states.md) let leaks pass if the base had more, and gave `rollout` events to the base too. The first
