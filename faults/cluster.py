@@ -31,7 +31,7 @@ class FaultState:
     down_nodes: set[str]
     cut_pairs: set[tuple[str, str]]
     is_cut_one_way: bool = False
-    # The workers that the leader can prove to be stopped, or that an operator has marked so.
+    # The workers that the leader can prove to be stopped, that an operator has marked so, or that a standby replaces.
     stopped_workers: set[str] = field(default_factory=set)
     full_disk_nodes: set[str] = field(default_factory=set)
     throttled_nodes: set[str] = field(default_factory=set)

@@ -19,6 +19,7 @@ TRANSIENT_PROBABILITY = 0.3
 FSYNC_DELAYS_MILLISECONDS = (500, 1000)
 # After this many writes, the leader has compacted its log, so an empty controller needs a snapshot.
 COMPACTION_WRITE_COUNT = 130
+REPLACEMENT_SECONDS = 45
 MAX_DATABASE_BYTES = 1 << 36
 
 
@@ -188,6 +189,38 @@ class Injector:
         self._monitor.wait_for_nodes()
         self._hold_fault(f"evict {old_worker}")
 
+    def isolate_replaced_worker(self) -> None:
+        """A standby replaces a worker that is cut off, and perhaps paused. The worker then returns among rollouts."""
+        cluster, monitor = self._cluster, self._monitor
+        worker, standby = self._generator.choice(cluster.workers), cluster.configure_worker()
+        cluster.start_node(standby)
+        self._run_admin_command("add-worker", standby, "--standby")
+        cluster.back_up_disk(standby)
+        cluster.cut_connections([worker], [standby, *(node for node in cluster.list_nodes() if node != worker)])
+        if is_paused := self._generator.random() < 0.5:
+            cluster.pause_node(worker)
+        cluster.marked_workers.add(worker)
+        monitor.begin_interval(f"standby: cut {worker} (paused: {is_paused})", expects_convergence=False)
+        deadline = time.monotonic() + REPLACEMENT_SECONDS
+        while not any(node["id"] == standby and node["routers"] for node in monitor.refresh_status()):
+            if time.monotonic() > deadline:
+                raise RunAbortedError(f"{standby} did not replace {worker} in {REPLACEMENT_SECONDS} s")
+            monitor.sleep(0.2)
+        if is_paused:
+            cluster.resume_node(worker)
+        audit = monitor.client.run_command("audit", {"node": worker})[0]
+        if not audit.reply.get("converged") or audit.reply["is_version_confirmed"]:
+            raise RunAbortedError(f"{audit}: expected a converged state of an unconfirmed version, got {audit.reply}")
+        monitor.end_interval()
+        cluster.workers.remove(worker)
+        cluster.workers.append(standby)
+        cluster.repair_faults()
+        monitor.begin_interval(f"standby: {worker} returns")
+        monitor.end_interval()
+        self._run_admin_command("evict", worker)
+        cluster.kill_nodes(worker)
+        self._hold_fault(f"standby: evict {worker}")
+
     def partition_fully(self) -> None:
         self._split_nodes("partition", is_one_way=False)
 
@@ -257,8 +290,8 @@ class Injector:
             self._monitor.sleep(0.1)
         return True
 
-    def _run_admin_command(self, command: str, worker: str) -> None:
-        operation = self._monitor.client.run_command(f"cluster {command}", {"worker": worker}, worker)[0]
+    def _run_admin_command(self, command: str, worker: str, *options: str) -> None:
+        operation = self._monitor.client.run_command(f"cluster {command}", {"worker": worker}, worker, *options)[0]
         if operation.exit_status != 0:
             raise RunAbortedError(f"{operation} failed: {operation.reply}")
 
@@ -268,6 +301,7 @@ PARTITIONS: dict[str, Callable[[Injector], None]] = {
     "one-way-partition": Injector.partition_one_way,
     "partial-partition": Injector.partition_partially,
     "isolated-restart": Injector.restart_in_isolation,
+    "standby": Injector.isolate_replaced_worker,
 }
 FAULTS: dict[str, Callable[[Injector], None]] = {
     "kill": Injector.kill_node,

@@ -264,7 +264,7 @@ mod tests {
             write_value(&transaction, FORMAT_VERSION_KEY, &(FORMAT_VERSION + 1)).unwrap();
             transaction.commit().unwrap();
         }
-        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 9, expected 1 to 8");
+        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 10, expected 1 to 9");
     }
 
     #[tokio::test]

@@ -230,7 +230,7 @@ impl<S: ReplicatedState> Consensus<S> {
         anyhow::ensure!(!*self.is_restore_blocked.borrow(), "the restore is blocked");
         let mut state = S::clone(&self.watch_state().borrow().state);
         let position = summary.counters.plan_successor().get_position();
-        self.store_on_all_controllers(&WitnessSets::default().plan_successor(position, state.list_workers(), false))
+        self.store_on_all_controllers(&WitnessSets::default().plan_successor(position, state.list_witnesses(), false))
             .await?;
 
         // The old history can commit nothing now, so these are final.

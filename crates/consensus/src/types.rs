@@ -34,6 +34,11 @@ pub trait ReplicatedState: Clone + Default + Serialize + DeserializeOwned + Send
     /// Lists the workers that are members of the cluster.
     fn list_workers(&self) -> BTreeSet<WorkerId>;
 
+    /// Lists the members that should stand in for a controller that is down. Any choice is safe.
+    fn list_witnesses(&self) -> BTreeSet<WorkerId> {
+        self.list_workers()
+    }
+
     fn get_worker_set(&self) -> WorkerSet;
 
     /// Adds each of `workers` that has never been a member.

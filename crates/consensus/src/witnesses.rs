@@ -26,10 +26,16 @@ impl<S: ReplicatedState> Consensus<S> {
         is_witnessed
     }
 
-    /// Whether `worker` has yet to store a position that [`Self::request_witnesses`] was given.
+    /// Lists the workers of all witness sets in force.
+    pub fn list_witnesses(&self) -> Vec<WorkerId> {
+        self.gate.borrow().witness_sets.sets.iter().flatten().copied().collect()
+    }
+
+    /// Whether `worker` is a witness that has yet to store a position that [`Self::request_witnesses`] was given.
     pub fn is_witness_required(&self, worker: WorkerId) -> bool {
         let stored_position = self.gate.borrow().workers.get(&worker).map(|report| report.stored_position);
-        stored_position.unwrap_or_default() < *self.requested_position.borrow()
+        let is_witness = self.gate.borrow().witness_sets.sets.iter().any(|set| set.contains(&worker));
+        is_witness && stored_position.unwrap_or_default() < *self.requested_position.borrow()
     }
 
     /// Fails if the reachable nodes could not witness a new entry.
@@ -97,7 +103,7 @@ impl<S: ReplicatedState> Consensus<S> {
         loop {
             let requested_position = *self.requested_position.borrow();
             let Applied { position, state } = self.watch_state().borrow().clone();
-            let members = state.list_workers();
+            let members = state.list_witnesses();
             tokio::time::sleep(settings.heartbeat_interval() / 2).await;
             let current = self.get_witness_sets();
             let is_current = current.has_only(&members) && !current.is_initial() && current.position >= position;

@@ -179,6 +179,9 @@ pub struct WorkerStatus {
     pub assignment: Option<Assignment>,
     /// The position of the newest roster seen.
     pub roster_position: Option<LogPosition>,
+    /// The share of one core that the process gets while it computes, at most 100. `None` until it has computed for some
+    /// seconds. The worker's driver sets it.
+    pub core_percent: Option<u8>,
     /// The workers with which it has a session.
     pub connected_peers: Vec<WorkerId>,
     /// A recovering worker hosts no routes. It still runs jobs.

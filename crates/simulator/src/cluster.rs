@@ -87,6 +87,8 @@ pub(crate) struct Cluster<L> {
     pub(crate) slice_milliseconds: u64,
     /// The factor by which the jobs of a worker take longer.
     pub(crate) slowdowns: BTreeMap<WorkerId, f64>,
+    /// What workers report as their share of a core.
+    pub(crate) core_percents: BTreeMap<WorkerId, u8>,
     /// A fault that leaves consistent but wrong routes, like a repair that misses a change.
     pub(crate) routing_ignores_events: bool,
     /// The probability of each of loss, duplication and reordering.
@@ -122,6 +124,7 @@ impl<L: ControlModel> Cluster<L> {
             stalled_workers: BTreeSet::new(),
             slice_milliseconds: 10,
             slowdowns: BTreeMap::new(),
+            core_percents: BTreeMap::new(),
             routing_ignores_events: false,
             fault_probability: 0.0,
             convergences: BTreeMap::new(),
@@ -303,7 +306,10 @@ impl<L: ControlModel> Cluster<L> {
         outputs.into_iter().for_each(|output| self.handle_output(id, output));
     }
 
-    fn handle_output(&mut self, id: WorkerId, output: Output) {
+    fn handle_output(&mut self, id: WorkerId, mut output: Output) {
+        if let Output::Controller(_, WorkerMessage::Status(status)) = &mut output {
+            status.core_percent = self.core_percents.get(&id).copied();
+        }
         match output {
             Output::Controller(controller, message) => {
                 self.send_lossy((id, controller), (message.get_lane(), encode_value(&message)), id, || {

@@ -76,8 +76,8 @@ pub enum Input {
     Worker(WorkerId, WorkerMessage),
     /// Optional: the worker's newest connection closed. This saves the silence timeout.
     WorkerDisconnected(WorkerId),
-    /// A client waits for the confirmation of an entry, so the workers must learn its position at once.
-    WitnessesRequired,
+    /// A client waits for the confirmation of an entry, so these workers must learn its position at once.
+    WitnessesRequired(Vec<WorkerId>),
     Request(RequestId, Request),
     /// The client is gone. Its job is cancelled; its rollout continues.
     CancelRequest(RequestId),

@@ -172,7 +172,7 @@ impl Leader {
                 self.registry.handle_disconnection(id);
                 self.probe_if_unreachable(id);
             }
-            Input::WitnessesRequired => self.directives.recipients.extend(self.registry.list_ids()),
+            Input::WitnessesRequired(workers) => self.directives.recipients.extend(workers),
             Input::Request(id, request) => self.unconfirmed.push((id, request)),
             Input::CancelRequest(id) => self.cancel_request(id),
         }
@@ -185,6 +185,7 @@ impl Leader {
         if is_tick {
             self.next_tick_time = self.now + TICK_INTERVAL;
             self.registry.expire_responsive(self.now);
+            self.replacements.median_core_percent = self.registry.compute_median_core_percent();
         }
         if std::mem::take(&mut self.has_changes) || is_tick {
             self.advance_state();

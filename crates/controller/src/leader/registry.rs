@@ -170,6 +170,15 @@ impl Registry {
         times.filter(|&&time| time >= start_time).count()
     }
 
+    /// Returns the median [`WorkerStatus::core_percent`] of the responsive members. One without a value has never been busy
+    /// for long, so it counts as fast.
+    pub(super) fn compute_median_core_percent(&self) -> u8 {
+        let mut percents =
+            Vec::from_iter(self.responsive.iter().map(|id| self.contacts[id].status.core_percent.unwrap_or(100)));
+        percents.sort_unstable();
+        percents.get(percents.len() / 2).copied().unwrap_or_default()
+    }
+
     pub(super) fn list_ids(&self) -> impl Iterator<Item = WorkerId> {
         self.contacts.keys().copied()
     }

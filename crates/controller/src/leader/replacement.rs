@@ -18,6 +18,9 @@ use super::acknowledgments::{check_connections, check_health};
 use super::registry::MAX_RESTART_COUNT;
 use crate::state::{Change, State, count_tolerated_failures};
 
+/// A worker is slow if the median one gets this many times its CPU time.
+const SLOWDOWN_FACTOR: u8 = 4;
+
 /// The steps of a replacement, in multiples of the replacement timeout.
 #[derive(Clone, Copy)]
 pub(super) struct Timeouts(pub(super) Duration);
@@ -60,6 +63,8 @@ pub(super) struct Replacements {
     revocation_times: BTreeMap<Assignment, Duration>,
     /// When each worker last lost its shard.
     move_times: BTreeMap<WorkerId, Duration>,
+    /// As of the last tick.
+    pub(super) median_core_percent: u8,
 }
 
 impl Replacements {
@@ -160,7 +165,11 @@ impl Leader {
         } else if self.registry.count_restarts(worker, window_start) >= MAX_RESTART_COUNT {
             Some(WorkerFault::Restarting)
         } else {
-            self.registry.get_status(worker)?.error.as_ref().map(|_| WorkerFault::Failing)
+            let status = self.registry.get_status(worker)?;
+            let is_slow = status
+                .core_percent
+                .is_some_and(|percent| percent < self.replacements.median_core_percent / SLOWDOWN_FACTOR);
+            status.error.as_ref().map(|_| WorkerFault::Failing).or(is_slow.then_some(WorkerFault::Slow))
         }
     }
 

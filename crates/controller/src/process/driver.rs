@@ -52,7 +52,7 @@ impl Controller {
     pub(super) async fn confirm_durability(&self) -> ApiResult<()> {
         let position = self.consensus.watch_state().borrow().position;
         if !self.consensus.request_witnesses(position) {
-            self.send_to_driver(Message::Input(Input::WitnessesRequired)).await;
+            self.send_to_driver(Message::Input(Input::WitnessesRequired(self.consensus.list_witnesses()))).await;
         }
         self.consensus.wait_for_witnesses(position).await
     }

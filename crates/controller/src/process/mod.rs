@@ -66,6 +66,10 @@ impl ReplicatedState for State {
         self.workers.keys().copied().collect()
     }
 
+    fn list_witnesses(&self) -> BTreeSet<WorkerId> {
+        self.choose_witnesses()
+    }
+
     fn get_worker_set(&self) -> WorkerSet {
         let get_addresses =
             |(id, WorkerRecord { address, api_address, .. })| (id, WorkerAddresses { address, api_address });

@@ -9,6 +9,8 @@ use super::State;
 
 /// In a cluster of up to this many workers, only the operator asks for standbys.
 const MAX_SMALL_WORKER_COUNT: usize = 32;
+/// In a larger cluster, this many workers stand in for a controller that is down.
+const WITNESS_COUNT: usize = 15;
 const MAX_REPLACEMENT_COUNT: usize = 50;
 
 /// Its fields are stored by name, so a new field needs only a default value.
@@ -67,6 +69,29 @@ impl State {
         Roster { position: self.fleet.position, hosts: self.fleet.hosts.clone(), addresses }
     }
 
+    /// Chooses the witnesses from as many machines as possible, so that the loss of one leaves a majority. Hosts go first:
+    /// they store every version anyway, and a dead one is replaced.
+    pub(crate) fn choose_witnesses(&self) -> BTreeSet<WorkerId> {
+        if self.workers.len() <= MAX_SMALL_WORKER_COUNT {
+            return self.workers.keys().copied().collect();
+        }
+        let hosts = BTreeSet::from_iter(self.fleet.hosts.values().map(|host| host.worker));
+        let candidates = hosts.iter().chain(self.workers.keys().filter(|id| !hosts.contains(id)));
+        let (mut machine_counts, mut ranked) = (BTreeMap::<&str, usize>::new(), Vec::new());
+        for &id in candidates {
+            let address = &self.workers[&id].address;
+            let count =
+                machine_counts.entry(address.rsplit_once(':').map_or(address, |(machine, _)| machine)).or_default();
+            ranked.push((*count, id));
+            *count += 1;
+            if machine_counts.len() == WITNESS_COUNT {
+                break;
+            }
+        }
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked.into_iter().take(WITNESS_COUNT).map(|(_, id)| id).collect()
+    }
+
     /// Lists the hosts that rollouts skip, each with the entry that says so.
     pub fn list_stopped_hosts(&self) -> BTreeMap<WorkerId, LogPosition> {
         let records = self.fleet.hosts.values().map(|host| (host.worker, &self.workers[&host.worker]));
@@ -92,6 +117,23 @@ impl<'de> Deserialize<'de> for Fleet {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::state::WorkerRecord;
+
+    fn create_state(worker_count: u32, workers_per_machine: u32) -> State {
+        let create_record =
+            |id| WorkerRecord { address: format!("machine-{}:{id}", id / workers_per_machine), ..Default::default() };
+        State { workers: (0..worker_count).map(|id| (id, create_record(id))).collect(), ..State::default() }
+    }
+
+    #[test]
+    fn a_large_cluster_has_15_witnesses_on_as_many_machines_as_possible() {
+        assert_eq!(create_state(32, 1).choose_witnesses().len(), 32);
+        let machines = Vec::from_iter(create_state(120, 40).choose_witnesses().into_iter().map(|id| id / 40));
+        assert_eq!(machines, [[0; 5], [1; 5], [2; 5]].concat());
+        let mut state = create_state(1000, 1);
+        state.fleet.hosts = (500..630).map(|id| (id, Host::new(id))).collect();
+        assert_eq!(state.choose_witnesses(), (500..515).collect());
+    }
 
     #[test]
     fn a_cluster_of_over_32_workers_has_standbys() {

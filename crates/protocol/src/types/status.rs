@@ -84,6 +84,8 @@ pub enum WorkerFault {
     Restarting,
     /// It reports an error, such as a full disk.
     Failing,
+    /// It gets less than a quarter of the CPU time that the median worker gets.
+    Slow,
 }
 
 /// A worker with a fault.

@@ -179,6 +179,49 @@ fn a_host_that_keeps_restarting_is_replaced_unless_most_hosts_do() {
 }
 
 #[test]
+fn slow_hosts_are_replaced_one_at_a_time_by_warm_standbys_and_never_in_a_cycle() {
+    let mut cluster = start_cluster();
+    cluster.core_percents.extend([(2, 15), (3, 15)]);
+    cluster.run_seconds(14);
+    assert_eq!(list_hosts(&cluster), [1, 2, 3, 4, 5]);
+    assert!(cluster.get_status(6).active.is_some() && cluster.get_status(7).active.is_none());
+    cluster.assert_converged();
+    cluster.run_seconds(50);
+    assert_eq!(list_hosts(&cluster), [1, 6, 3, 4, 5]);
+    cluster.run_seconds(30);
+    assert_eq!(list_hosts(&cluster), [1, 6, 7, 4, 5]);
+
+    // The fault follows a shard. Only replaced workers stand by.
+    cluster.core_percents = [(6, 15)].into();
+    cluster.run_seconds(300);
+    assert_eq!(list_hosts(&cluster), [1, 6, 7, 4, 5]);
+    assert_eq!(get_fleet_status(&mut cluster).faulty_workers[0].fault, WorkerFault::Slow);
+    cluster.assert_converged();
+}
+
+#[test]
+fn an_overload_of_all_hosts_moves_nothing() {
+    let mut cluster = start_cluster();
+    cluster.core_percents.extend((1..=5).map(|id| (id, 5 + id as u8)));
+    cluster.run_seconds(120);
+    assert_eq!(list_hosts(&cluster), [1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_rolling_restart_refuses_no_change_and_moves_nothing() {
+    let mut cluster = start_cluster();
+    for id in 1..=7 {
+        cluster.kill_worker(id);
+        cluster.start_rollout(&load_policy(["delay-first", "rasmark"][id as usize % 2]), None, 10.0);
+        cluster.run_seconds(2);
+        cluster.start_worker(id);
+        cluster.run_for(Duration::from_millis(20));
+    }
+    cluster.wait_for_clients();
+    assert_eq!((list_hosts(&cluster), cluster.leader.state.deployed_version), (vec![1, 2, 3, 4, 5], 8));
+}
+
+#[test]
 fn a_host_with_a_full_disk_is_replaced() {
     let mut cluster = start_cluster();
     cluster.get_disk(2).is_full = true;

@@ -12,6 +12,7 @@ use metaroute_transport::{ClusterConfig, Role};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::mpsc;
 
+use super::core_share::BusyGuard;
 use super::metrics::METRICS;
 use super::pacing::MessagePacer;
 use crate::{Caches, Input, Pool, Routing, RoutingInput, RoutingOutput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
@@ -97,9 +98,12 @@ impl Compute {
         threads.cancellation.throttle_for(Duration::ZERO);
         let (runner, inputs, cancellation) = (self.runner.clone(), self.inputs.clone(), threads.cancellation.clone());
         threads.threads.spawn(move || {
+            // Any other process may rightly starve a background task.
+            let guard = (pool != Pool::Background).then(BusyGuard::new);
             let timer = METRICS.task_seconds.start_timer();
             let result =
                 cancellation.run(|| runner.run_task(&task, &Progress::default())).unwrap_or(Err(JobError::Busy));
+            drop(guard);
             // An idle-priority task mostly waits, and no client waits for it.
             let seconds = if pool == Pool::Background { timer.stop_and_discard() } else { timer.stop_and_record() };
             tracing::debug!(?id, seconds, error = ?result.as_ref().err(), "finished a task");
@@ -185,7 +189,9 @@ fn run_routing(mut routing: Routing, inputs: &Receiver<RoutingInput>, outputs: &
             while let Ok(input) = inputs.try_recv() {
                 routing.handle_input(input);
             }
-            if !routing.run_step(start_time.elapsed()) {
+            let (guard, has_progress) = (BusyGuard::new(), routing.run_step(start_time.elapsed()));
+            drop(guard);
+            if !has_progress {
                 break;
             }
             while let Some(output) = routing.poll_output() {

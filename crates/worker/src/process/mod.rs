@@ -2,6 +2,7 @@
 
 mod compute;
 mod connections;
+mod core_share;
 mod metrics;
 mod pacing;
 mod reader;
@@ -20,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use self::reader::{ReadReply, Reader};
 use self::{compute::Compute, connections::Connections, metrics::METRICS, storage::Storage};
 use crate::{Caches, Input, Output, Snapshot, Worker, WorkerOptions};
-use metaroute_protocol::{Blob, ReadId, ReadRequest, WorkerStatus};
+use metaroute_protocol::{Blob, ReadId, ReadRequest, WorkerMessage, WorkerStatus};
 
 /// Sockets and compute threads wait while this many inputs are pending.
 const INPUT_QUEUE_LENGTH: usize = 256;
@@ -89,7 +90,11 @@ async fn run_until_terminated(
 
 /// Unlike `Instant`, this clock counts a suspend of the machine, so a lease cannot outlast one.
 fn read_boot_time() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("the time since the boot is positive")
+    read_clock(ClockId::Boottime)
+}
+
+fn read_clock(clock: ClockId) -> Duration {
+    clock_gettime(clock).try_into().expect("these clocks start at zero")
 }
 
 struct Process {
@@ -144,7 +149,12 @@ impl Process {
 
     async fn handle_output(&mut self, output: Output) {
         match output {
-            Output::Controller(controller, message) => self.connections.send_to_controller(controller, message),
+            Output::Controller(controller, mut message) => {
+                if let WorkerMessage::Status(status) = &mut message {
+                    status.core_percent = core_share::measure_core_percent();
+                }
+                self.connections.send_to_controller(controller, message)
+            }
             Output::Peer { peer, address, message } => self.connections.send_to_peer(peer, address, message),
             Output::DisconnectPeer(peer) => self.connections.disconnect_peer(peer),
             Output::Store(snapshot) => self.start_write(snapshot).await,

@@ -1,0 +1,54 @@
+# Automatic replacement of workers
+
+## The problem
+
+In 0.6.0 every member had to acknowledge a version. With 41 workers, pausing one that hosted no router made a rollout time out
+after 90 s. A dead host's routers stayed down until an operator evicted it, and the eviction raised the epoch, so every queued dry
+run was repeated and every worker started from empty tables. With 1,000 machines, some machine is nearly always down.
+
+The limit for a dead host is the replacement timeout (20 s) plus the convergence of one returning worker. Nothing else has to be
+on that path: the successor can compile while the lease runs out.
+
+## Where the map from shards to workers lives
+
+| option | result |
+|---|---|
+| In the placement blob, without a new epoch | Rejected on paper. A version and an epoch would no longer name one configuration, acknowledgments of two generations would look equal, and a prepared version would have to be proposed again. |
+| In the manifest | Rejected on paper. The first rollout has no manifest, but needs hosts, and should avoid dead machines. |
+| A roster beside the manifest | Built. Routing did not change, apart from one input that drops the tables: its "workers" became shards. |
+
+## How a lease is revoked
+
+The first plan had one log entry: the leader stops renewing, waits, and proposes the move. That is unsafe. A proposal with an unknown
+outcome can commit later, and a leader that has regained its quorum in the same term does not know of it. It would grant a lease just before the move
+commits. A barrier entry at each leader's start would fix that, but not the leases that peers pass on.
+
+So the revocation is an entry too: it names a successor. A move can only commit on a revision that has one, and nobody grants a lease
+on such a revision. The same entry warms the successor, and gives a partition that heals unevenly its hysteresis: each remaining
+silent host gets a new wait of 15 s. It costs no time, because it is written after 5 of the 20 s.
+
+The model check has the production leader, two hosts, a standby and steps of 5 s: 9,089 states with one fault, and 340,365 with two
+(103 s, so not the default). A lease that counts from the directive's arrival, as in 0.6.0, is caught. Letting time pass in every
+state did not finish in 9 minutes; it now passes only before the first fault and during an isolation.
+
+## Reads without controllers
+
+A bounded lease makes every `--node` read unconfirmed during an outage of the controllers. In a cluster without standbys that would cost
+users the exit status 0 and gain them nothing, since nothing moves. There the lease does not end. The price is one rule:
+the first standby is added only while no host is unreachable.
+
+Sponsor depths, confirmation depths and the stopped mark on the disk all answered one question: may a rollout have skipped this worker?
+A lease answers it, and a peer passes on a part of its own for one hop, so no depth is needed against cycles. The relay of shutdowns
+and the probe of the lock file stay, because without a standby only they let a rollout skip a stopped host.
+
+## Which hosts are slow
+
+The scheduler already compares the durations of verdict tasks. That is the wrong signal here: the host of a busy shard is slow at verdicts, so the
+slowness would follow the shard through all standbys. Workers instead report CPU time divided by the wall time in which they had something to compute.
+It sees throttling, stolen time and competing processes. It does not see a slower core, disk or link.
+
+## Witnesses
+
+Any set of workers is a safe witness set, as long as writes and the restart gate use the same one. All members were the set, so each
+write that a client waited for sent 1,000 directives and caused 1,000 `fsync`s. The set is now 15 hosts on different machines.
+Choosing by liveness was considered. Hosts need no such code: a dead one is replaced, and leaves the set with its shard.
