@@ -34,3 +34,9 @@ Six edits of that policy, old and new client alternately against one new leader,
 
 Pinned to one core, a later command takes 74 ms of CPU, and a first one 474. The kernel has 61% of the profile, mostly path
 lookups and thread wake-ups, and no function of the client has over 3%.
+
+## What the first version missed
+
+On 136 machines, `rollout` waited 2 s before its first request. It hashed the whole text for the ID of its submission, which read every
+deferred file on one thread: slower than without the index. "Correct, only slower" had hidden that from every test. The ID now hashes the
+chunks' hashes. A pulled directory had two more full reads, for the hashes of its inventory and of its files, and the same cache now has both.

@@ -1,102 +1,39 @@
 //! Remembers the hashes and references of the files that a client has read, so that it reads only the changed ones.
-//!
-//! As in git's index, a file is unchanged if its inode, size and timestamps are. The index is a cache: a missing or
-//! unreadable one costs time, and only the executable that wrote it uses it.
 
-use std::fs::{self, Metadata};
-use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, SystemTime};
 
-use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
-use crate::SourceText;
 use crate::load::{FileKind, LoadedFile, References, read_source_file};
-
-/// A file that changed this recently could change again and keep its timestamps, so it is not indexed.
-const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
-/// The index has room for this many times the files of the last policy, and at least for `MIN_CAPACITY`.
-const CAPACITY_FACTOR: usize = 2;
-const MIN_CAPACITY: usize = 4096;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct FileStamp {
-    device: u64,
-    inode: u64,
-    size: u64,
-    modification_time: [i64; 2],
-    change_time: [i64; 2],
-}
-
-impl From<Metadata> for FileStamp {
-    fn from(metadata: Metadata) -> Self {
-        Self {
-            device: metadata.dev(),
-            inode: metadata.ino(),
-            size: metadata.size(),
-            modification_time: [metadata.mtime(), metadata.mtime_nsec()],
-            change_time: [metadata.ctime(), metadata.ctime_nsec()],
-        }
-    }
-}
-
-/// The last field tells a JSON file from another link to the same inode.
-type Key = (FileStamp, FileKind, bool);
+use crate::{SourceText, StampCache};
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Entry {
+pub(crate) struct Entry {
     /// The id and the length of each chunk.
     chunks: smallvec::SmallVec<[([u8; 16], u32); 1]>,
     references: References,
 }
 
-type Entries = IndexMap<Key, Entry, foldhash::fast::RandomState>;
-
-/// The index in one file. Concurrent processes may share it: the last writer wins.
-pub(crate) struct FileIndex {
-    path: Arc<Path>,
-    executable: Option<FileStamp>,
-    /// In seconds since the Unix epoch.
-    latest_change_time: i64,
-    /// The most recently used come first.
-    stored: Entries,
-    /// The key of each file that was loaded, and its entry if that is new.
-    used: Mutex<Vec<(Key, Option<Entry>)>>,
-}
+/// The `bool` tells a JSON file from another link to the same inode.
+pub(crate) type FileIndex = StampCache<(FileKind, bool), Entry>;
 
 impl FileIndex {
-    pub(crate) fn open(path: &Path, now: SystemTime) -> Self {
-        let executable = std::env::current_exe().and_then(fs::metadata).ok().map(FileStamp::from);
-        let stored = fs::read(path).ok().and_then(|bytes| postcard::from_bytes::<(FileStamp, Entries)>(&bytes).ok());
-        let stored = stored.filter(|(writer, _)| Some(*writer) == executable).map(|(_, entries)| entries);
-        let latest = (now - TIMESTAMP_GRANULARITY).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let (stored, used) = (stored.unwrap_or_default(), Mutex::default());
-        Self { path: path.into(), executable, latest_change_time: latest.as_secs() as i64, stored, used }
-    }
-
     /// Loads the file at `path`. The text of an indexed one is read when it is first needed.
     pub(crate) fn load_file(&self, path: PathBuf, kind: FileKind) -> Result<LoadedFile, String> {
-        let Some(stamp) = fs::metadata(&path).ok().filter(Metadata::is_file).map(FileStamp::from) else {
-            return read_file(&path, kind);
-        };
-        let key = (stamp, kind, crate::registry::is_json(&path.to_string_lossy()));
-        let record_use = |entry| self.used.lock().unwrap_or_else(PoisonError::into_inner).push((key, entry));
-        if let Some(entry) = self.stored.get(&key) {
-            record_use(None);
-            let text = self.defer_text(path, kind, entry);
-            return Ok(LoadedFile { text, references: entry.references.clone(), export: None });
-        }
-        let file = read_file(&path, kind)?;
-        if stamp.change_time[0].max(stamp.modification_time[0]) < self.latest_change_time {
-            record_use(Some(Entry {
+        let mut loaded = None;
+        let entry = self.get_or_compute(&[&path], (kind, crate::registry::is_json(&path.to_string_lossy())), || {
+            let file = loaded.insert(read_file(&path, kind)?);
+            Ok::<_, String>(Entry {
                 chunks: summarize_chunks(&file.text).collect(),
                 references: file.references.clone(),
-            }));
-        }
-        Ok(file)
+            })
+        })?;
+        Ok(loaded.unwrap_or_else(|| LoadedFile {
+            text: self.defer_text(path, kind, &entry),
+            references: entry.references,
+            export: None,
+        }))
     }
 
     fn defer_text(&self, path: PathBuf, kind: FileKind, entry: &Entry) -> SourceText {
@@ -112,23 +49,6 @@ impl FileIndex {
             Ok(file.text.to_string())
         })
     }
-
-    /// Replaces the stored index, if a file was new to it.
-    pub(crate) fn save(self) -> io::Result<()> {
-        let used = self.used.into_inner().unwrap_or_else(PoisonError::into_inner);
-        let (Some(executable), Some(directory)) = (self.executable, self.path.parent()) else { return Ok(()) };
-        if used.iter().all(|(_, entry)| entry.is_none()) {
-            return Ok(());
-        }
-        let mut entries = IndexMap::<_, _, foldhash::fast::RandomState>::default();
-        entries.extend(used.iter().map(|(key, entry)| (key, entry.as_ref().unwrap_or_else(|| &self.stored[key]))));
-        entries.extend(&self.stored);
-        entries.truncate(MIN_CAPACITY.max(CAPACITY_FACTOR * used.len()));
-        fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(&postcard::to_stdvec(&(executable, entries)).map_err(io::Error::other)?)?;
-        Ok(file.persist(&self.path).map(drop)?)
-    }
 }
 
 fn read_file(path: &Path, kind: FileKind) -> Result<LoadedFile, String> {
@@ -143,6 +63,7 @@ fn summarize_chunks(text: &SourceText) -> impl Iterator<Item = ([u8; 16], u32)> 
 mod tests {
     use super::*;
     use crate::Sources;
+    use std::time::{Duration, SystemTime};
 
     const FILES: [(&str, &str); 4] = [
         ("main.mr", "import \"rules/a.mr\""),
@@ -175,8 +96,8 @@ mod tests {
         fn assert_equals_plain_load(&self, sources: &Sources) {
             let expected = Sources::load(&self.get_path("main.mr")).unwrap();
             assert_eq!(
-                (sources.compute_hash(), sources.read_errors()),
-                (expected.compute_hash(), expected.read_errors())
+                (sources.compute_hash(), sources.hash_chunks(), sources.read_errors()),
+                (expected.compute_hash(), expected.hash_chunks(), expected.read_errors())
             );
         }
     }

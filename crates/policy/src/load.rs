@@ -187,8 +187,7 @@ impl Sources {
 
     pub(crate) fn load_from_index(path: &Path, index: FileIndex) -> Result<Self, LoadError> {
         let loader = Loader::load_root(path, read_source_file(path), &|path, kind| index.load_file(path, kind))?;
-        // Without the index, the next command is only slower.
-        _ = index.save();
+        index.save();
         Ok(loader.check_links())
     }
 

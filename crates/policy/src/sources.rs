@@ -103,6 +103,13 @@ impl Sources {
         format!("{:x}", hasher.finalize())
     }
 
+    /// Identifies the sources within one release. Unlike [`Self::compute_hash`], it reads no deferred text.
+    pub fn hash_chunks(&self) -> u128 {
+        let files =
+            self.files.iter().map(|(name, text)| (name, Vec::from_iter(text.chunks().iter().map(|chunk| chunk.id()))));
+        crate::hash_content(&postcard::to_stdvec(&(&self.root, Vec::from_iter(files))).expect("a vector is encoded"))
+    }
+
     /// The empty span at the start of the root file.
     pub fn get_root_span(&self) -> Span {
         Span { file: self.files.keys().position(|name| *name == self.root).unwrap_or(0) as u32, start: 0, end: 0 }

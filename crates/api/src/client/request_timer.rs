@@ -13,7 +13,8 @@ use metaroute_protocol::types::*;
 use std::{cell::OnceCell, time::Duration};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
-pub(super) const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// Each probe costs a controller a round with a quorum, to check the token.
+pub(super) const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// The least time for the attempts of a request, since earlier requests may have used all of the timeout.
 const MIN_ATTEMPT_TIME: Duration = Duration::from_secs(1);
 

@@ -3,7 +3,7 @@
 use super::ClusterArguments;
 use super::checkout::{BaseArguments, Part, PulledPath, add_submission, finish_submission, lock_directory};
 use super::record::{BaseRecord, NETWORK_DIRECTORY, hash_inventory};
-use crate::commands::file_index::load_indexed_sources;
+use crate::commands::file_index::{load_indexed_sources, open_hash_cache};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{
@@ -11,7 +11,7 @@ use metaroute_api::{
     generate_request_id,
 };
 use metaroute_merge::InventoryDiff;
-use metaroute_network::{NetworkFiles, hash_text};
+use metaroute_network::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, NetworkFiles, ROUTERS_FILE, hash_text};
 use metaroute_policy::{SourceText, Sources, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -79,6 +79,16 @@ fn load_policy(path: &Path) -> anyhow::Result<Sources> {
         check_policy(&policy)?;
     }
     Ok(policy)
+}
+
+/// Returns the [`hash_inventory`] of the files in `directory`, which are read only if one has changed.
+fn hash_inventory_files(directory: &Path) -> anyhow::Result<u64> {
+    let cache = open_hash_cache("inventory-hashes");
+    let paths = [".", ROUTERS_FILE, LINKS_FILE, DESTINATIONS_FILE, DEMANDS_FILE].map(|name| directory.join(name));
+    let compute_hash = || NetworkFiles::read(directory).map(|files| hash_inventory(&files));
+    let hash = cache.get_or_compute(&paths.each_ref().map(PathBuf::as_path), (), compute_hash)?;
+    cache.save();
+    Ok(hash)
 }
 
 fn get_root_path(policy: &Sources) -> PathBuf {
@@ -178,6 +188,13 @@ impl LocalFiles {
         let (record, network_directory) = (&self.records[&directory], directory.join(NETWORK_DIRECTORY));
         let has_files = network_directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         let Some(checkout) = record.network_checkout.as_ref().filter(|_| has_files) else { return Ok(()) };
+        let hash = hash_inventory_files(&network_directory)?;
+        if checkout.list_unconfirmed_ids().next().is_none() && record.network_hash == Some(hash) {
+            self.base.network_checkout = Some(checkout.clone());
+            if !request_id.is_some_and(|id| self.is_retry(id, hash)) {
+                return Ok(());
+            }
+        }
         let mut network = NetworkFiles::read(&network_directory)?;
         // Releases up to 0.5.0 wrote a note of several lines without quotes.
         if record.network_hash.is_none()
@@ -185,25 +202,20 @@ impl LocalFiles {
         {
             network = network.quote_stored_notes(&base).unwrap_or(network);
         }
-        let is_modified =
-            checkout.list_unconfirmed_ids().next().is_some() || record.network_hash != Some(hash_inventory(&network));
         (self.network, self.base.network_checkout) = (Some(network), Some(checkout.clone()));
-        if is_modified || request_id.is_some_and(|id| self.is_retry(id)) {
-            self.paths.push(PulledPath { part: Part::Inventory, directory });
-        } else {
-            self.network = None;
-        }
+        self.paths.push(PulledPath { part: Part::Inventory, directory });
         Ok(())
     }
 
     /// Identifies `request_id` together with the files, because the cluster refuses a used ID with other files.
-    fn compute_submission_id(&self, request_id: &str) -> String {
-        let hashes = (self.policy.as_ref().map(Sources::compute_hash), self.network.as_ref().map(hash_inventory));
+    fn compute_submission_id(&self, request_id: &str, network_hash: Option<u64>) -> String {
+        let hashes = (self.policy.as_ref().map(|policy| policy.hash_chunks().to_string()), network_hash);
         format!("{:016x}", hash_text(&serde_json::json!([request_id, hashes]).to_string()))
     }
 
-    fn is_retry(&self, request_id: &str) -> bool {
-        let id = self.compute_submission_id(request_id);
+    /// Whether `request_id` was submitted with this policy and the inventory that has `network_hash`.
+    fn is_retry(&self, request_id: &str, network_hash: u64) -> bool {
+        let id = self.compute_submission_id(request_id, Some(network_hash));
         let is_listed = |checkout: &Checkout| checkout.submissions.iter().any(|submission| submission.id == id);
         self.base.network_checkout.as_ref().is_some_and(is_listed)
             || self.records.values().any(|record| record.last_submission_id.as_ref() == Some(&id))
@@ -211,7 +223,9 @@ impl LocalFiles {
 
     fn record_rollout(mut self, request_id: &str) -> anyhow::Result<RecordedRollout> {
         let (mut file_hashes, mut is_retry) = (BTreeMap::new(), false);
-        self.base.submission_id = (!self.paths.is_empty()).then(|| self.compute_submission_id(request_id));
+        let network_hash = self.network.as_ref().filter(|_| !self.paths.is_empty()).map(hash_inventory);
+        self.base.submission_id =
+            (!self.paths.is_empty()).then(|| self.compute_submission_id(request_id, network_hash));
         for ((directory, record), id) in self.records.iter_mut().zip(self.base.submission_id.iter().cycle()) {
             for path in self.paths.iter().filter(|path| path.directory == *directory) {
                 is_retry |= record.get_checkout_mut(path.part).is_some_and(|checkout| !add_submission(checkout, id));
@@ -224,7 +238,6 @@ impl LocalFiles {
             record.last_submission_id = Some(id.clone());
             record.write(directory).context("a rollout from a pulled directory must update its record")?;
         }
-        let network_hash = self.network.as_ref().filter(|_| !self.paths.is_empty()).map(hash_inventory);
         let (request_id, paths) = (request_id.to_owned(), self.paths.clone());
         Ok(RecordedRollout {
             request_id,
@@ -299,8 +312,15 @@ impl BaseRecord {
 
     /// Returns the `file_hashes` of `sources`. It reads the files, because `sources` has exports in another form.
     fn hash_files(&self, directory: &Path, sources: &Sources) -> anyhow::Result<BTreeMap<String, u64>> {
-        let names = sources.files.keys().filter(|name| **name != sources.root);
-        names.map(|name| Ok(self.hash_file(directory, name)?.1.map(|hash| (name.clone(), hash)))).flatten_ok().collect()
+        let cache = open_hash_cache("file-hashes");
+        let hash_file = |name: &String| {
+            let path = directory.join(&self.policy).with_file_name(name);
+            let hash = cache.get_or_compute(&[&path], (), || read_source_file(&path).map(|text| hash_text(&text)));
+            Ok((name.clone(), hash.with_context(|| format!("cannot read {}", path.display()))?))
+        };
+        let hashes = sources.files.keys().filter(|name| **name != sources.root).map(hash_file).collect();
+        cache.save();
+        hashes
     }
 
     /// Fails if a file that was pulled or deployed has been edited, and is no part of `sources`.
