@@ -111,7 +111,7 @@ impl Instruction {
 pub(crate) type SetRecipe = (SetId, Vec<(MemberIndex, bool)>);
 
 /// It only grows, so a copy keeps every id valid.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Code {
     pub(crate) instructions: Vec<Instruction>,
     pub(crate) steps: Vec<Arc<Step>>,
@@ -122,6 +122,23 @@ pub(crate) struct Code {
     extension_ids: HashMap<Fingerprint, ExtensionId>,
     /// The index after the last extension.
     extension_end: usize,
+}
+
+impl Clone for Code {
+    /// The copy has spare capacity for the arcs of an edit. Growing it would copy the instructions again.
+    fn clone(&self) -> Self {
+        let mut instructions = Vec::with_capacity(self.instructions.len() + self.instructions.len() / 8);
+        instructions.extend_from_slice(&self.instructions);
+        Self {
+            instructions,
+            steps: self.steps.clone(),
+            set_recipes: self.set_recipes.clone(),
+            step_indexes: self.step_indexes.clone(),
+            calls: self.calls.clone(),
+            extension_ids: self.extension_ids.clone(),
+            extension_end: self.extension_end,
+        }
+    }
 }
 
 impl Code {

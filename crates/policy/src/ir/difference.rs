@@ -116,43 +116,63 @@ impl Guard {
         Site::new(new, read, Some(facts)).decide_condition(&self.condition) != Some(false)
     }
 
-    /// Removes the `sites` of the new version whose attributes make it false. `read_site` gives the attributes of one.
+    /// Removes the ascending `sites` of the new version whose attributes make it false. `read_site` gives the attributes of one.
     pub fn retain_sites<R: Fn(Operand) -> Value>(
         &self,
         new: &Translator,
         sites: &mut Vec<u32>,
         read_site: impl Fn(u32) -> R,
     ) {
-        let (mut pending, mut conjuncts) = (vec![(&self.condition, true)], Vec::new());
-        while let Some((term, result)) = pending.pop() {
-            match &term.kind {
-                ConditionKind::Not(operand) => pending.push((operand, !result)),
-                ConditionKind::Junction { is_conjunction, operands: List::Short(operands) }
-                    if *is_conjunction == result =>
-                {
-                    pending.extend(operands.iter().rev().map(|operand| (operand, result)))
-                }
-                _ => conjuncts.push((term, result)),
-            }
-        }
-        // One pass for each conjunct has a short loop. After a test for few values, later passes visit few sites.
-        conjuncts.sort_by_key(|(term, result)| !(matches!(term.kind, ConditionKind::In(..)) && *result));
-        for (term, result) in conjuncts {
-            poll_cancellation();
-            match &term.kind {
-                ConditionKind::In(operand, values) => sites.retain(|&site| {
-                    values.binary_search(&Site::new(new, &read_site(site), None).read_value(*operand)).is_ok() == result
-                }),
-                _ => {
-                    sites.retain(|&site| Site::new(new, &read_site(site), None).decide_condition(term) != Some(!result))
-                }
-            }
-        }
+        retain_sites((&self.condition, true), new, sites, &read_site);
     }
 
     /// Returns the prefix lists that it reads.
     pub fn list_prefix_lists(&self) -> Vec<&PrefixList> {
         list_prefix_lists(vec![&self.condition])
+    }
+}
+
+/// Removes the `sites`, which are ascending, whose attributes rule out that `term` has `result`.
+fn retain_sites<R: Fn(Operand) -> Value>(
+    (term, result): (&ConditionTerm, bool),
+    new: &Translator,
+    sites: &mut Vec<u32>,
+    read_site: &impl Fn(u32) -> R,
+) {
+    poll_cancellation();
+    // One pass for each comparison has a short loop.
+    match &term.kind {
+        ConditionKind::Not(operand) => retain_sites((operand, !result), new, sites, read_site),
+        ConditionKind::Junction { is_conjunction, operands: List::Short(operands) } if *is_conjunction == result => {
+            // After a test for few values, later passes visit few sites.
+            for operand in operands.iter().sorted_by_key(|operand| !is_selective(operand, result)) {
+                retain_sites((operand, result), new, sites, read_site);
+            }
+        }
+        ConditionKind::Junction { operands: List::Short(operands), .. } if is_selective(term, result) => {
+            let select_sites = |operand| {
+                let mut selected = sites.clone();
+                retain_sites((operand, result), new, &mut selected, read_site);
+                selected
+            };
+            *sites = operands.iter().map(select_sites).kmerge().dedup().collect();
+        }
+        ConditionKind::In(operand, values) => sites.retain(|&site| {
+            values.binary_search(&Site::new(new, &read_site(site), None).read_value(*operand)).is_ok() == result
+        }),
+        _ => sites.retain(|&site| Site::new(new, &read_site(site), None).decide_condition(term) != Some(!result)),
+    }
+}
+
+/// Whether `term` has `result` only if an attribute, or one of two, has a listed value.
+fn is_selective(term: &ConditionTerm, result: bool) -> bool {
+    let is_list = |term: &ConditionTerm| matches!(term.kind, ConditionKind::In(..));
+    match &term.kind {
+        ConditionKind::Not(operand) => is_selective(operand, !result),
+        ConditionKind::Junction { operands: List::Short(operands), .. } => {
+            result && operands.len() == 2 && operands.iter().all(is_list)
+        }
+        _ => result && is_list(term),
     }
 }
 
