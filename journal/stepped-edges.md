@@ -61,6 +61,20 @@ instructions of 8 bytes next to the link's others. Lists of over 48 entries stay
 **Sets.** Each member had a hash map, which cost three cache misses. A router inserts its AS into all its sets at once, so those are adjacent, and the member
 records that run. No earlier set can have the member, which decides most loop checks by one comparison of ids.
 
+## Wide edits
+
+One slice of 136, with 553 classes, on the same busy machine. A block from empty tables took 37 to 46 ms there, because its classes have distant origins.
+
+| edit | repair attempts, ms | classes left | their run from empty tables, ms |
+|---|--:|--:|--:|
+| drain of a router; of a session | 50; 46 to 52 | 0; 3 to 5 | 0; 34 to 39 |
+| a region's metric and preference | 120 | 434 | 508 |
+| a peer group's preference | 426 | 341 | 464 |
+| a community on all sessions | 0 | 553 | 806 |
+
+An extension in a repair takes 0.5 µs, since it restores weights along paths. The rule that stops unprofitable repairs valued a block at one such extension for each
+link direction. That is now twice too much, so the peer group's repairs cost more than they saved. The value is halved.
+
 ## Wrong guesses
 
 - That the many insertions were AS paths. Most were two communities that every link inserts into the empty set, whose kept results evicted each other.

@@ -22,6 +22,8 @@ const RECHECK_RULE_COUNT: usize = 4096;
 const MAX_RECHECK_ROUTER_COUNT: usize = 256;
 /// Repairs stop when they have cost more than they saved by the run of one block, and of one more in this many.
 const MAX_LOSS_FRACTION: usize = 32;
+/// A block from empty tables takes as long for this many arcs as a repair does for one extension.
+const ARCS_PER_REPAIR_EXTENSION: usize = 2;
 /// On a network with fewer arcs, neither way takes long.
 const MIN_FRESH_COST: usize = 4096;
 /// The budget of the repair of an exception is the number of arcs divided by this.
@@ -167,7 +169,7 @@ impl<'a> ParallelRun<'a> {
     }
 
     /// Repairs each of `class_ids`, which index `outdated`, unless that exceeds `budget`. With a budget, it also
-    /// skips the remaining blocks once repairs do not pay. A run from empty tables costs about one extension for each arc.
+    /// skips the remaining blocks once repairs do not pay.
     pub(crate) fn repair_tables(
         &self,
         class_ids: &[ClassId],
@@ -175,7 +177,7 @@ impl<'a> ParallelRun<'a> {
         difference: &Difference,
         budget: Option<u64>,
     ) -> Vec<Option<ClassResult>> {
-        let fresh_cost = self.model.network().arc_count().max(MIN_FRESH_COST);
+        let fresh_cost = (self.model.network().arc_count() / ARCS_PER_REPAIR_EXTENSION).max(MIN_FRESH_COST);
         let balance = AtomicIsize::new((fresh_cost * (1 + class_ids.len() / LANE_COUNT / MAX_LOSS_FRACTION)) as isize);
         self.map_blocks(class_ids, |block, _, class_ids| {
             if budget.is_some() && balance.load(Ordering::Relaxed) < 0 {
