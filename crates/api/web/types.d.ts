@@ -158,6 +158,7 @@ type AssertionResult = {
   no_alternative_count: number;
   measured_value: number | null;
   router?: string | null;
+  announcement?: string | null;
   example: RouteExample | null;
 };
 type SourceDiff = {

@@ -29,7 +29,7 @@ use encoding::Encoding;
 use manifest::{Generation, Manifest};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::ir::Translator;
-use metaroute_policy::{Diagnostics, Policy, Scope};
+use metaroute_policy::{Diagnostic, Diagnostics, Policy, Scope};
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
@@ -70,6 +70,14 @@ impl<'a> Export<'a> {
     /// Checks that BIRD can run `policy` on `network` exactly, and adds new routers and links to `manifest`.
     fn new(policy: &Policy, network: &'a Network, manifest: &mut Manifest) -> Result<Self, ExportError> {
         let (program, generation) = (&policy.program, manifest.generation.clone());
+        if let Some(boundary) = policy.algebra.find_boundary() {
+            let diagnostic = Diagnostic::error(boundary.span, "a policy with `external` routers cannot be exported")
+                .with_note("the configurations carry the weight in communities that such a router does not send");
+            return Err(ExportError::Inexpressible(Diagnostics {
+                items: vec![diagnostic],
+                sources: policy.sources.clone(),
+            }));
+        }
         let bindings = network.bind(program)?;
         let translator = Translator::new(program, bindings.symbols());
         let encoding = stack::check_nesting(program)

@@ -130,10 +130,15 @@ impl BoundPolicy {
             }
             _ => {
                 let base = base.map(|base| (base.policy.declarations(), &*base.bindings));
-                let bindings = network.rebind(policy.declarations(), base)?;
+                let bindings = network.bind_declarations(policy.declarations(), base)?;
                 let translator = Translator::from_compiled(&policy, bindings.symbols());
                 (bindings.into(), translator.into())
             }
+        };
+        let bindings = match base {
+            Some(base) if Arc::ptr_eq(&base.policy, &policy) => bindings,
+            _ => (network.close_sessions(&bindings, policy.declarations(), || &policy.load_policy().program)?)
+                .map_or(bindings, Arc::new),
         };
         Ok(Self { policy, network, bindings, translator })
     }
@@ -186,7 +191,8 @@ impl<'a> Change<'a> {
     ) -> Self {
         let has_same_arc_values = old.bound.policy.has_normal_symbols()
             && new.policy.has_normal_symbols()
-            && old.network().shares_attributes_with(&new.network);
+            && old.network().shares_attributes_with(&new.network)
+            && old.bindings().has_same_closed_sessions(&new.bindings);
         Self { old, new, translation, programs, has_same_arc_values }
     }
 

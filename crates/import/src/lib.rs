@@ -3,6 +3,7 @@
 //! A reader in `formats` produces a `Graph` with whatever values its file has. The other modules fill in the rest,
 //! and record each such value in [`Assumptions`].
 
+mod announcements;
 mod assumptions;
 mod columns;
 mod demands;
@@ -18,6 +19,7 @@ mod prefix_table;
 mod regions;
 mod text_table;
 
+pub use announcements::import_announcements;
 pub use assumptions::{AssumptionSummary, Assumptions};
 pub use error::ImportError;
 pub use formats::Format;

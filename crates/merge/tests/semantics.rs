@@ -415,3 +415,18 @@ fn many_independent_edits_are_not_searched_in_combination() {
     let template = format!("let a = [a::/16$1] let b = [b::/16$2] let x = match n.a {{ {rows} _ => keep }}");
     assert_insertions(&template, [", c::/16", ", c:5::/32"], false);
 }
+
+#[test]
+fn rules_for_sessions_merge_by_their_direction() {
+    let filter =
+        "external (router.b != 1)  policy p = filter(h) {\n deny send n.a == 7 $1\n deny receive n.c == 1 $2 }";
+    assert_insertions(filter, ["deny send link.r == peer", "deny receive link.r == peer"], false);
+    assert_replacements(
+        filter.replace("$1", "").replace("$2", "").as_str(),
+        [("!= 1", "!= 2"), ("!= 1", "!= 3")],
+        true,
+    );
+    let component = "external router.b != 1  policy p = distance(max = 99) { originate 0  send add 1\n extend add 2\n receive add 3 }";
+    assert_replacements(component, [("add 1", "add 4"), ("add 3", "add 5")], false);
+    assert_replacements(component, [("add 1", "add 4"), ("add 1", "add 5")], true);
+}

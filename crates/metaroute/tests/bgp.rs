@@ -125,10 +125,10 @@ fn rejection_blames_a_term_and_its_counterexample_runs() {
     );
 }
 
-/// Returns a copy of the example `backup-session` in which `edit` has changed the file `name`.
-fn copy_backup_example(name: &str, edit: impl Fn(&str) -> String) -> TempDir {
+/// Returns a copy of the directory `example` in which `edit` has changed the file `name`.
+fn copy_example(example: &str, name: &str, edit: impl Fn(&str) -> String) -> TempDir {
     let directory = TempDir::new().unwrap();
-    for entry in get_repository_path("examples/backup-session").read_dir().unwrap().map(Result::unwrap) {
+    for entry in get_repository_path("examples").join(example).read_dir().unwrap().map(Result::unwrap) {
         let (own_name, text) =
             (entry.file_name().into_string().unwrap(), std::fs::read_to_string(entry.path()).unwrap());
         write_file(&directory, &own_name, if own_name == name { edit(&text) } else { text });
@@ -145,7 +145,7 @@ fn hierarchy_prefers_a_longer_path_to_a_backup_session() {
             ["north birch", "south north birch", "cedar south north birch", "larch south north birch"],
         ),
     ] {
-        let network = copy_backup_example("links.csv", |text| text.replace(removed_row, ""));
+        let network = copy_example("backup-session", "links.csv", |text| text.replace(removed_row, ""));
         let explain = |router| explain_route(&network.path().join("policy.mr"), &network, router);
         assert_eq!(["north", "south", "cedar", "larch"].map(|router| get_path(&explain(router))), expected);
         let text = explain("south").to_string();
@@ -164,7 +164,7 @@ fn network_that_breaks_the_hierarchy_is_refused() {
         (["north,birch,customer", "birch,north,customer"], "cedar has the customer birch"),
         (["south,larch,peer", "south,larch,internal"], "internal exactly if its routers have the same asn"),
     ] {
-        let network = copy_backup_example("links.csv", |text| text.replace(old, new));
+        let network = copy_example("backup-session", "links.csv", |text| text.replace(old, new));
         let output = run_command(&[&"simulate", &network.path().join("policy.mr"), &"--network", &network.path()]);
         assert!(output.stderr.contains(expected) && output.status == 2, "{output:?}");
     }
@@ -182,7 +182,7 @@ fn preference_outside_its_band_is_rejected_with_a_counterexample() {
         ("match link.relation { provider => set 80, peer => set 130, _ => set 120 }", "set 130", true),
         ("keep # everywhere", "keep", false),
     ] {
-        let directory = copy_backup_example("policy.mr", |text| text.replace("set link.preference", action));
+        let directory = copy_example("backup-session", "policy.mr", |text| text.replace("set link.preference", action));
         let [policy, network] = ["policy.mr", "counterexample"].map(|name| directory.path().join(name));
         let report = run_json(1, &[&"check", &policy, &"--counterexample", &network]);
         assert!(report["reason"].as_str().unwrap().contains("breaks its hierarchy"), "{report}");
@@ -212,8 +212,207 @@ fn hierarchy_needs_each_internal_link_to_worsen_a_route() {
             "must be a `local_preference`",
         ),
     ] {
-        let directory = copy_backup_example("policy.mr", |text| text.replace(old, new));
+        let directory = copy_example("backup-session", "policy.mr", |text| text.replace(old, new));
         let output = run_command(&[&"check", &directory.path().join("policy.mr")]).assert_status(status);
         assert!([&output.stdout, &output.stderr].iter().any(|text| text.contains(expected)), "{output:?}");
+    }
+}
+
+/// Returns the next hop and the weight of the route of `router`, or an empty text.
+fn describe_route(directory: &TempDir, router: &str, prefix: &str) -> String {
+    let policy = directory.path().join("policy.mr");
+    let explanation =
+        run_json(0, &[&"explain", &router, &prefix, &"--policy", &policy, &"--network", &directory.path()]);
+    let selected =
+        explanation["candidates"].as_array().unwrap().iter().find(|candidate| candidate["outcome"] == "selected");
+    selected.map_or(String::new(), |route| format!("{}: {}", get_path(&explanation), route["weight"].as_str().unwrap()))
+}
+
+#[test]
+fn external_routers_announce_their_rows_and_hear_what_is_sent() {
+    let directory = copy_example("external-neighbors", "", str::to_owned);
+    for (prefix, selected, heard) in [
+        (
+            "198.51.100.0/24",
+            "south north birch: preference=120",
+            "larch south north birch: preference=0 path=[64500, 64501]",
+        ),
+        ("198.18.1.0/24", "south north birch: preference=120", ""),
+        ("198.18.2.0/24", "", ""),
+        (
+            "198.18.3.0/24",
+            "south north birch: preference=120",
+            "larch south north birch: preference=0 path=[64500, 64500, 64500, 64501]",
+        ),
+        ("198.18.5.0/24", "south larch: preference=100", "larch: preference=100 path=[64510, 64501]"),
+        ("203.0.113.0/24", "south: preference=100", "larch south: preference=0 path=[64500]"),
+    ] {
+        for (router, expected) in [("south", selected), ("larch", heard)] {
+            let route = describe_route(&directory, router, prefix);
+            assert!(
+                route.starts_with(expected) && route.is_empty() == expected.is_empty(),
+                "{router} {prefix}: {route}"
+            );
+        }
+    }
+    assert!(describe_route(&directory, "north", "198.18.5.0/24").starts_with("north south larch:"));
+}
+
+#[test]
+fn external_router_passes_no_route_on() {
+    let add_links =
+        |text: &str| text.replace("north,south,internal,10", "north,larch,peer,1") + "larch,birch,customer,1,,\n";
+    let directory = copy_example("external-neighbors", "links.csv", add_links);
+    let routes =
+        ["larch", "north", "birch"].map(|router| describe_route(&directory, router, "203.0.113.0/24").is_empty());
+    assert_eq!(routes, [false, true, true]);
+}
+
+#[test]
+fn session_over_its_prefix_limit_carries_no_route() {
+    let directory = copy_example("external-neighbors", "links.csv", |text| text.replace("1,4,", "1,3,"));
+    assert_eq!(describe_route(&directory, "north", "198.51.100.0/24"), "");
+    assert_eq!(describe_route(&directory, "birch", "203.0.113.0/24"), "");
+    let output = run_command(&[&"simulate", &directory.path().join("policy.mr"), &"--network", &directory.path()]);
+    let expected = "north closes its session with birch: it accepts 4 prefixes, and max_prefixes is 3";
+    assert_eq!([output.stdout, output.stderr].concat().matches(expected).count(), 1);
+}
+
+#[test]
+fn never_fails_with_an_announcement_that_no_neighbor_makes() {
+    let base = get_repository_path("examples/external-neighbors/policy.mr");
+    for (marker, expected) in [
+        ("no such rule", [""; 3]),
+        ("deny receive link.relation", ["birch sends ", "", ""]),
+        (
+            "deny receive link.relation|deny receive prefix",
+            ["path=[64501, 64510", "birch sends 10.0.0.0/8 path=[64501]", ""],
+        ),
+        ("deny send", ["", "", "communities={64500:420}, and sends it to larch"]),
+    ] {
+        let remove_rules = |text: &str| {
+            let lines = text.lines().filter(|line| !marker.split('|').any(|start| line.trim().starts_with(start)));
+            lines.collect::<Vec<_>>().join("\n")
+        };
+        let directory = copy_example("external-neighbors", "policy.mr", remove_rules);
+        write_file(&directory, "destinations.csv", "prefix,router,as_path,communities\n203.0.113.0/24,south,,");
+        let [policy, intent] = ["policy.mr", "intent.txt"].map(|name| directory.path().join(name));
+        let status = i32::from(expected != [""; 3]);
+        let report =
+            run_json(status, &[&"simulate", &policy, &"--network", &directory.path(), &"--assertions", &intent]);
+        for (result, expected) in report["assertions"].as_array().unwrap().iter().zip(expected) {
+            assert_eq!(result["holds"], expected.is_empty(), "{result}");
+            assert!(result["announcement"].as_str().unwrap_or_default().contains(expected), "{result}");
+        }
+        for (base, status) in [(&base, status), (&policy, 0)] {
+            run_json(
+                status,
+                &[&"simulate", &policy, &"--base", base, &"--network", &directory.path(), &"--assertions", &intent],
+            );
+        }
+    }
+}
+
+#[test]
+fn invalid_never_is_refused() {
+    for (line, expected) in [
+        ("never route.path has 1", "expected `never receive CONDITION`"),
+        ("never send route.pth has 1", "no component `pth`"),
+        ("never send route.path == 1", "compares the length"),
+        ("never receive true from name=nowhere", "nowhere"),
+    ] {
+        let directory = copy_example("external-neighbors", "intent.txt", |text| format!("{text}{line}"));
+        let [policy, intent] = ["policy.mr", "intent.txt"].map(|name| directory.path().join(name));
+        let output = run_command(&[&"simulate", &policy, &"--network", &directory.path(), &"--assertions", &intent]);
+        assert!(
+            output.status == 2 && output.stderr.contains(expected) && output.stderr.contains("intent.txt:4"),
+            "{output:?}"
+        );
+    }
+}
+
+#[test]
+fn preference_that_rises_inside_is_rejected_with_a_counterexample() {
+    let raise = |text: &str| text.replace("set 100\n  extend keep", "set 100\n  extend set 200");
+    let directory = copy_example("external-neighbors", "policy.mr", raise);
+    let [policy, network] = ["policy.mr", "counterexample"].map(|name| directory.path().join(name));
+    let report = run_json(1, &[&"check", &policy, &"--counterexample", &network]);
+    assert_eq!(report["culprit"]["text"], "set 200");
+    assert!(report["witness"]["path"][0]["attributes"].as_object().unwrap().len() < 9, "{report}");
+    assert!(
+        ["oscillation", "two_stable_states"].contains(&report["counterexample"]["kind"].as_str().unwrap()),
+        "{report}"
+    );
+}
+
+#[test]
+fn policy_with_external_routers_has_clear_errors() {
+    for ([old, new], expected) in [
+        (["external router.asn != 64500", ""], "the policy has none"),
+        (["external router.asn != 64500", "external link.metric == 1"], "only the attributes of `router`"),
+        (["bgp.as_path", "bgp.med"], "a number that prefers smaller values"),
+        (["bgp.as_path", "bgp.path"], "expected one of"),
+        (["communities)) {", "communities) as bgp.med) {"], "only a base algebra"),
+        (["let big", "attribute origin.as_path: 0..9\nlet big"], "must be a `sequence_of`"),
+    ] {
+        let directory = copy_example("external-neighbors", "policy.mr", |text| text.replace(old, new));
+        let output = run_command(&[&"check", &directory.path().join("policy.mr")]).assert_status(2);
+        assert!(output.stderr.contains(expected), "{output:?}");
+    }
+    let directory = copy_example("external-neighbors", "", str::to_owned);
+    let [policy, out] = ["policy.mr", "out"].map(|name| directory.path().join(name));
+    let output = run_command(&[&"export", &"bird", &policy, &"--network", &directory.path(), &"--out", &out]);
+    assert!(output.status != 0 && output.stderr.contains("`external` routers cannot be exported"), "{output:?}");
+}
+
+#[test]
+fn words_of_sessions_remain_usable_as_names() {
+    let directory = TempDir::new().unwrap();
+    let text = "attribute link.kind: enum(external, send, as)
+        let receive = external
+        let external = link.kind == as
+        let send(kind) = link.kind == kind
+        policy old = filter(distance(max = 9) { originate 0  extend add 1 }) { deny receive  deny send (send) or receive }";
+    run_command(&[&"check", &write_file(&directory, "old.mr", text)]).assert_status(0);
+}
+
+/// Returns an MRT TABLE_DUMP_V2 record.
+fn create_mrt_record(subtype: u8, parts: &[&[u8]]) -> Vec<u8> {
+    let body = parts.concat();
+    [&[0, 0, 0, 1, 0, 13, 0, subtype, 0, 0, 0, body.len() as u8], &body[..]].concat()
+}
+
+#[test]
+fn import_replaces_the_rows_of_each_neighbor_in_a_file() {
+    let describe_peer = |address: [u8; 4], asn: u32| [&[2, 0, 0, 0, 1], &address[..], &asn.to_be_bytes()].concat();
+    let peers = [describe_peer([172, 31, 1, 2], 64501), describe_peer([192, 0, 2, 1], 64999)];
+    // AS_PATH 64501 65536, MED 7, COMMUNITIES 64500:422 and NO_EXPORT, LARGE_COMMUNITY 1:2:3.
+    let attributes: [&[u8]; 4] = [
+        &[0x40, 2, 10, 2, 2, 0, 0, 0xfb, 0xf5, 0, 1, 0, 0],
+        &[0x80, 4, 4, 0, 0, 0, 7],
+        &[0xc0, 8, 8, 0xfb, 0xf4, 1, 0xa6, 255, 255, 255, 1],
+        &[0xc0, 32, 12, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0, 3],
+    ];
+    let attributes = attributes.concat();
+    let describe_route = |peer| [&[0, peer, 0, 0, 0, 1, 0, attributes.len() as u8], &attributes[..]].concat();
+    let dump = [
+        create_mrt_record(1, &[&[0, 0, 0, 1, 0, 0, 0, 2], &peers.concat()]),
+        create_mrt_record(2, &[&[0, 0, 0, 0, 24, 198, 18, 7, 0, 2], &describe_route(0), &describe_route(1)]),
+    ];
+    let row = "64501 65536,64500:422 65535:65281 1:2:3,7";
+    let table = format!("prefix,router,neighbor,as_path,communities,med\n198.18.7.0/24,north,birch,{row}");
+    let (example, directory) = (get_repository_path("examples/external-neighbors"), TempDir::new().unwrap());
+    for (name, content, omission) in
+        [("rib", dump.concat(), "peer 192.0.2.1 in AS64999"), ("table", table.into_bytes(), "")]
+    {
+        let [input, out] = [name, &format!("{name}-out")].map(|name| directory.path().join(name));
+        std::fs::write(&input, content).unwrap();
+        let output = run_command(&[&"import", &example, &"--announcements", &input, &"--out", &out]).assert_status(0);
+        assert!(output.stdout.contains(omission), "{output:?}");
+        let expected = format!(
+            "prefix,router,as_path,communities,med\n198.18.5.0/24,larch,64510 64501,,\n203.0.113.0/24,south,,,\n\
+             198.18.7.0/24,birch,{row}\n"
+        );
+        assert_eq!(std::fs::read_to_string(out.join("destinations.csv")).unwrap(), expected);
     }
 }

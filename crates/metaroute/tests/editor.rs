@@ -157,6 +157,23 @@ fn hover_shows_the_properties_of_each_sub_expression() {
 }
 
 #[test]
+fn rules_for_sessions_have_definitions_and_diagnostics() {
+    let path = common::get_repository_path("examples/external-neighbors/policy.mr");
+    let (mut editor, mut policy) = (Editor::start(), Document::load(&path));
+    assert_eq!(editor.open_document(&policy), json!([]));
+    for (needle, target) in
+        [("big_networks)", "big_networks ="), ("router.asn != 64500", "router.asn:"), ("path first", "path =")]
+    {
+        assert_eq!(
+            editor.query_position("definition", &policy, needle)["range"]["start"],
+            policy.find_position(target)
+        );
+    }
+    editor.edit_document(&mut policy, "insert 64500:420", "insert 64500:*");
+    assert_eq!(editor.wait_for_diagnostics(&policy)[0]["range"]["start"], policy.find_position("64500:*"));
+}
+
+#[test]
 fn definitions_resolve_across_files() {
     let (mut editor, policy, library) = (Editor::start(), Document::load(&get_policy("communities")), load_library());
     editor.open_document(&policy);

@@ -4,6 +4,7 @@ use crate::attributes::Attributes;
 use crate::declaration::parse_cell;
 use crate::hierarchy::BoundColumns;
 use crate::interner::Interner;
+use crate::sessions::ClosedSession;
 use crate::{ArcId, Network, NetworkError, ProfileId, RouterId, normalize_unicode};
 use metaroute_policy::{ABSENT, Attribute, AttributeId, AttributeSource, Diagnostic, Domain, Program, Scope, Value};
 use std::{borrow::Cow, sync::Arc};
@@ -16,6 +17,7 @@ pub struct Bindings {
     symbols: Arc<[String]>,
     profile_count: usize,
     warnings: Vec<Diagnostic>,
+    pub(crate) closed_sessions: Vec<ClosedSession>,
 }
 
 impl Bindings {
@@ -53,6 +55,20 @@ impl Bindings {
         &self.symbols
     }
 
+    /// Whether the same sessions are closed in `other`, which is from a network with the same links.
+    pub fn has_same_closed_sessions(&self, other: &Self) -> bool {
+        self.closed_sessions.iter().map(|own| own.arc).eq(other.closed_sessions.iter().map(|own| own.arc))
+    }
+
+    /// `id` is the attribute with [`AttributeSource::ClosedSession`].
+    pub(crate) fn with_closed_sessions(&self, id: AttributeId, closed_sessions: Vec<ClosedSession>) -> Self {
+        let (mut bindings, mut column) = (Self { closed_sessions, ..self.clone() }, vec![0; self.values[id].len()]);
+        let arcs = bindings.closed_sessions.iter().flat_map(|session| [session.arc, session.arc ^ 1]);
+        arcs.for_each(|arc| column[arc as usize] = 1);
+        bindings.values[id] = column.into();
+        bindings
+    }
+
     /// Returns a warning for each quoted symbol, and each column of an optional attribute, that the network lacks.
     pub fn warnings(&self) -> &[Diagnostic] {
         &self.warnings
@@ -68,6 +84,16 @@ impl Network {
     /// As [`Self::bind`], but shares the columns that `base` declares in the same way. Those bindings must be from a network
     /// that [`Self::shares_attributes_with`] this one.
     pub fn rebind(&self, program: &Program, base: Option<(&Program, &Bindings)>) -> Result<Bindings, NetworkError> {
+        let bindings = self.bind_declarations(program, base)?;
+        Ok(self.close_sessions(&bindings, program, || program)?.unwrap_or(bindings))
+    }
+
+    /// The part of [`Self::rebind`] that reads no rules. The caller must then call [`Self::close_sessions`].
+    pub fn bind_declarations(
+        &self,
+        program: &Program,
+        base: Option<(&Program, &Bindings)>,
+    ) -> Result<Bindings, NetworkError> {
         if let Some((_, bindings)) =
             base.filter(|(old, bindings)| bindings.warnings.is_empty() && has_same_names(old, program))
         {
@@ -111,14 +137,22 @@ impl Network {
             }
         }
         for (id, attribute) in program.attributes.iter().enumerate() {
-            if let AttributeSource::Level { hierarchy, is_height: true } = &attribute.source {
-                let [heights, depths] =
-                    BoundColumns { network: self, program, values: &values }.compute_levels(hierarchy)?;
-                (values[id], values[id + 1]) = (heights.into(), depths.into());
+            match &attribute.source {
+                AttributeSource::Level { hierarchy, is_height: true } => {
+                    let [heights, depths] =
+                        BoundColumns { network: self, program, values: &values }.compute_levels(hierarchy)?;
+                    (values[id], values[id + 1]) = (heights.into(), depths.into());
+                }
+                AttributeSource::Reversed(name) => {
+                    let column = &values[find_reversed_attribute(program, name, &attribute.domain)];
+                    values[id] = (0..column.len()).map(|arc| column[arc ^ 1]).collect();
+                }
+                AttributeSource::ClosedSession => values[id] = vec![0; self.arc_count()].into(),
+                _ => {}
             }
         }
         let symbols = (0..binder.symbols.len() as u32).map(|id| binder.symbols.get_text(id).to_owned()).collect();
-        Ok(Bindings { values, symbols, profile_count, warnings: binder.warnings })
+        Ok(Bindings { values, symbols, profile_count, warnings: binder.warnings, closed_sessions: Vec::new() })
     }
 
     /// Returns the profiles that some origination has.
@@ -134,6 +168,14 @@ impl Network {
         }
         (0..).zip(is_profile_used).filter_map(|(profile, is_used)| is_used.then_some(profile)).collect()
     }
+}
+
+/// A mix of two versions can have the link attribute `name` with several kinds of domain.
+fn find_reversed_attribute(program: &Program, name: &str, domain: &Domain) -> AttributeId {
+    let get_kind = |domain: &Domain| (std::mem::discriminant(domain), domain.is_community());
+    let is_original =
+        |own: &Attribute| own.scope == Scope::Link && own.name == name && get_kind(&own.domain) == get_kind(domain);
+    program.attributes.iter().position(is_original).expect("a reversed attribute is declared")
 }
 
 /// Whether two programs have the same symbols and attributes, apart from their spans.

@@ -39,6 +39,7 @@ mod prefix;
 mod reload;
 mod routers;
 mod schema;
+mod sessions;
 mod tables;
 mod text;
 

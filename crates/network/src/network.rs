@@ -193,6 +193,11 @@ impl Network {
         self.origins.attributes.find_text(origination.profile, column)
     }
 
+    /// Returns the columns of `destinations.csv` other than `prefix` and `router`.
+    pub fn list_origin_columns(&self) -> &[String] {
+        self.origins.attributes.columns()
+    }
+
     /// Returns an id that is equal for two destinations if and only if their originations are.
     #[inline]
     pub fn get_origin_set(&self, destination: DestinationId) -> OriginSetId {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use crate::{
-    Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Denial, Hierarchy, Operand,
-    Operation, Span, Value,
+    Action, Boundary, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Denial, Hierarchy,
+    Operand, Operation, Span, Value,
 };
 
 /// A type-checked algebra expression.
@@ -49,6 +49,9 @@ pub enum AlgebraKind {
         hierarchy: Hierarchy,
         denials: Arc<Vec<Denial>>,
     },
+    /// The children are the generated stage, the policy's algebra with its rules for internal links, and the generated
+    /// components that follow it. It is the root.
+    Boundary(Arc<Boundary>),
     /// The first component is the ranked `selector`, whose i-th value makes the i-th child active.
     /// The components of the other children hold [`Component::get_best_value`].
     Union {
@@ -67,6 +70,7 @@ impl Algebra {
             AlgebraKind::Filter { .. } => "filter",
             AlgebraKind::Union { .. } => "union",
             AlgebraKind::Hierarchy { .. } => "hierarchy",
+            AlgebraKind::Boundary(_) => "external",
         }
     }
 
@@ -87,6 +91,11 @@ impl Algebra {
         }
     }
 
+    /// Returns what a whole policy does at its external routers, if it has any.
+    pub fn find_boundary(&self) -> Option<&Arc<Boundary>> {
+        if let AlgebraKind::Boundary(boundary) = &self.kind { Some(boundary) } else { None }
+    }
+
     /// This expression and all its sub-expressions, each before its operands.
     pub fn list_nodes(&self) -> Vec<&Self> {
         std::iter::once(self).chain(self.children.iter().flat_map(Self::list_nodes)).collect()
@@ -102,6 +111,10 @@ impl Algebra {
                 return (vec![component.clone()], Vec::new());
             }
             AlgebraKind::Lex => {}
+            AlgebraKind::Boundary(boundary) => {
+                let (components, denials) = &mut parts[1];
+                boundary.apply_to_operand(components, denials)
+            }
             AlgebraKind::Filter { denials } | AlgebraKind::Hierarchy { denials, .. } => {
                 parts.push((Vec::new(), denials.to_vec()))
             }
@@ -155,7 +168,7 @@ impl Component {
     }
 }
 
-fn guard_denials(denials: &mut [Denial], guard: &Condition) {
+pub(crate) fn guard_denials(denials: &mut [Denial], guard: &Condition) {
     for denial in denials {
         denial.condition = Condition::conjoin([guard.clone(), denial.condition.clone()]);
     }
@@ -166,7 +179,8 @@ fn build_selection_condition(action: &Action, arm: Value) -> Condition {
     let guard = |condition, action| Condition::conjoin([condition, build_selection_condition(action, arm)]);
     match action {
         Action::If { branches, otherwise } => {
-            build_chain_condition(branches, build_selection_condition(otherwise, arm), arm)
+            let rules = branches.iter().map(|(test, action)| (test.clone(), build_selection_condition(action, arm)));
+            Condition::select_first_match(&rules.collect_vec(), build_selection_condition(otherwise, arm))
         }
         Action::Match { operand, arms, default } => {
             let listed = arms.iter().map(|(value, action)| guard(Condition::In(*operand, vec![*value]), action));
@@ -178,18 +192,4 @@ fn build_selection_condition(action: &Action, arm: Value) -> Condition {
         Action::Apply(..) => Condition::Constant(true),
         Action::Steps(_) => unreachable!("the type checker rejects several actions in a selector"),
     }
-}
-
-/// [`build_selection_condition`] for a first-match list. Splitting it in halves keeps the depth logarithmic.
-fn build_chain_condition(branches: &[(Condition, Action)], otherwise: Condition, arm: Value) -> Condition {
-    let (first_half, second_half) = branches.split_at(branches.len().div_ceil(2));
-    let Some(((_, last), earlier)) = first_half.split_last() else { return otherwise };
-    let then = build_chain_condition(earlier, build_selection_condition(last, arm), arm);
-    let otherwise = build_chain_condition(second_half, otherwise, arm);
-    if then == otherwise {
-        return then;
-    }
-    let is_in_first_half = Condition::disjoin(first_half.iter().map(|(condition, _)| condition.clone()));
-    let first_case = Condition::conjoin([is_in_first_half.clone(), then]);
-    Condition::disjoin([first_case, Condition::conjoin([is_in_first_half.negate(), otherwise])])
 }

@@ -201,6 +201,7 @@ fn parse_modules(
 ) -> (Vec<ModuleFile>, bool) {
     let (mut modules, mut is_incomplete) = (Vec::new(), false);
     let (mut visited, mut pending) = (foldhash::HashSet::from_iter([root]), vec![root]);
+    pending.splice(..0, files.find_file(crate::claims::CLAIMS_FILE));
     let mut first_files = foldhash::HashMap::default();
     while let Some(file) = pending.pop() {
         let module = ModuleFile(file, files.load_syntax(file, FileKind::Module, size, diagnostics));

@@ -34,6 +34,20 @@ impl Condition {
         }
     }
 
+    /// The result of the first of `rules` whose test holds, or `otherwise`. Splitting them in halves keeps the depth logarithmic.
+    pub(crate) fn select_first_match(rules: &[(Self, Self)], otherwise: Self) -> Self {
+        let (first_half, second_half) = rules.split_at(rules.len().div_ceil(2));
+        let Some(((_, last), earlier)) = first_half.split_last() else { return otherwise };
+        let (then, otherwise) =
+            (Self::select_first_match(earlier, last.clone()), Self::select_first_match(second_half, otherwise));
+        if then == otherwise {
+            return then;
+        }
+        let is_in_first_half = Self::disjoin(first_half.iter().map(|(test, _)| test.clone()));
+        let first_case = Self::conjoin([is_in_first_half.clone(), then]);
+        Self::disjoin([first_case, Self::conjoin([is_in_first_half.negate(), otherwise])])
+    }
+
     fn combine_operands(operands: impl IntoIterator<Item = Self>, is_conjunction: bool) -> Self {
         let operands = operands.into_iter();
         let mut flattened = Vec::with_capacity(operands.size_hint().0);

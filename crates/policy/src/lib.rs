@@ -32,8 +32,10 @@
 //! ```
 
 mod algebra;
+mod boundary;
 mod cancellation;
 mod check;
+mod claims;
 mod compile;
 mod condition;
 mod diagnostic;
@@ -73,7 +75,9 @@ mod weak_cache;
 mod weight;
 
 pub use algebra::{Algebra, AlgebraKind};
+pub use boundary::{ANNOUNCED, Boundary, Direction, STAGE};
 pub use cancellation::{CancelOnDrop, Cancellation, Cancelled, poll_cancellation};
+pub use claims::{ClaimQuery, Claims};
 pub use compile::{
     Analysis, CompilationPin, Policy, Reference, analyze, compile, compile_submission, compile_uncached,
 };

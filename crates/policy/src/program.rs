@@ -90,6 +90,11 @@ pub enum AttributeSource {
     /// The height of the router's AS in the network's hierarchy, or else [`crate::LEVEL_COUNT`] plus its depth. The
     /// attribute for the depth directly follows that for the height.
     Level { hierarchy: Hierarchy, is_height: bool },
+    /// The link attribute of this name, in the other direction of the link.
+    Reversed(String),
+    /// 1 in both directions of a session on which `receive` accepts more routes than its `max_prefixes`, and otherwise 0.
+    /// Unlike any other, it depends on the rules.
+    ClosedSession,
 }
 
 impl Attribute {
@@ -116,7 +121,7 @@ impl Attribute {
         match &self.source {
             AttributeSource::Cell => Some(&self.name),
             AttributeSource::Item { column, index, .. } => (*index == 0).then_some(column),
-            AttributeSource::Level { .. } => None,
+            AttributeSource::Level { .. } | AttributeSource::Reversed(_) | AttributeSource::ClosedSession => None,
         }
     }
 }
@@ -180,7 +185,7 @@ pub struct Component {
     pub kind: ComponentKind,
     /// How the weight `absent` ranks, if the component is optional.
     pub absent: Option<AbsentRank>,
-    /// The compiler has added it. It changes no router's selection, and reports omit it.
+    /// The compiler has added it. It changes no selection, except at an external router, and reports omit it.
     pub is_generated: bool,
     /// Contains only `Set`, `SetMembers`, `Clear` and `Prohibit`, and never reads the route.
     #[serde(skip, default = "Action::create_keep")]

@@ -19,6 +19,8 @@ pub(crate) fn derive_effect(program: &Program, algebra: &Algebra) -> Effect {
         AlgebraKind::Lex | AlgebraKind::Filter { .. } | AlgebraKind::Hierarchy { .. } => {
             operands.find(|&effect| effect != Effect::NeverImproves).unwrap_or(Effect::NeverImproves)
         }
+        // The stage worsens on each session, and is kept on each other link.
+        AlgebraKind::Boundary(_) => derive_effect(program, &algebra.children[1]),
         AlgebraKind::Scoped { .. } => match operands.next_tuple() {
             Some((Effect::Worsens, inner)) => inner,
             _ => Effect::MayImprove,

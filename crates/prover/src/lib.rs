@@ -20,6 +20,7 @@
 mod abstraction;
 mod budget;
 mod circuit;
+mod claims;
 mod compatibility;
 mod composition;
 mod decision;
@@ -40,6 +41,7 @@ mod slice;
 mod summary;
 mod violation;
 
+pub use claims::{ClaimProver, ClaimResult};
 pub use compatibility::{compute_compatibility_key, find_incompatibility};
 pub use invariant::Invariant;
 pub use metaroute_policy::{Cancellation, Cancelled};

@@ -146,22 +146,38 @@ fn format_attributes(
             if value == ABSENT { String::new() } else { get_domain(program, operand).format_value(value, symbols) };
         (program.format_operand(operand), cell)
     };
-    let is_written = |(operand, _): &(&Operand, &Value)| {
-        operand
-            .get_attribute()
-            .is_some_and(|id| !matches!(program.attributes[id].source, AttributeSource::Level { .. }))
+    let is_written = |&(operand, &value): &(&Operand, &Value)| {
+        operand.get_attribute().is_some_and(|id| match program.attributes[id].source {
+            AttributeSource::Item { index, .. } => index == 0 || value != ABSENT,
+            ref source => *source == AttributeSource::Cell,
+        })
     };
     attributes.iter().filter(is_written).map(format_attribute).collect()
 }
 
 fn replay_path(program: &Program, violation: &Violation, symbols: &[String]) -> Vec<WitnessStep> {
     let mut route = None;
-    let replay_step = |attributes| {
-        let label = violation.to_context_at(program, attributes);
-        let result = route.as_ref().map_or_else(|| program.originate(&label), |weight| program.extend(weight, &label));
+    let replay_step = |attributes: &BTreeMap<Operand, Value>| {
+        let run_step = |attributes: &BTreeMap<Operand, Value>| {
+            let label = violation.to_context_at(program, attributes);
+            route.as_ref().map_or_else(|| program.originate(&label), |weight| program.extend(weight, &label))
+        };
+        let (result, mut attributes) = (run_step(attributes), attributes.clone());
+        // A list loses each item that makes no difference.
+        let is_item = |operand: &Operand| {
+            operand
+                .get_attribute()
+                .is_some_and(|id| matches!(program.attributes[id].source, AttributeSource::Item { .. }))
+        };
+        for item in attributes.keys().copied().filter(is_item).rev().collect_vec() {
+            let value = attributes.insert(item, ABSENT).expect("the item is an attribute");
+            if run_step(&attributes) != result {
+                attributes.insert(item, value);
+            }
+        }
         let weight = route.insert(result.expect("the path of a violation is not prohibited"));
         WitnessStep {
-            attributes: format_attributes(program, attributes, symbols),
+            attributes: format_attributes(program, &attributes, symbols),
             weight: program.format_weight(weight, symbols),
         }
     };

@@ -53,7 +53,11 @@ impl CheckReport {
             if self.accepted { "accepted" } else { "rejected" },
             self.properties.strictly_monotonic.get_style(use_color),
         );
-        let summary = format!("{style}{verdict}{style:#}: `{}` {conclusion}.", self.policy);
+        let assumption = match self.accepted && self.derivation.constructor == "external" {
+            true => "\nThe network settles once its external routers stop changing their announcements.",
+            false => "",
+        };
+        let summary = format!("{style}{verdict}{style:#}: `{}` {conclusion}.{assumption}", self.policy);
         let diagnostics = self.diagnostics.iter().map(|diagnostic| &diagnostic.rendered);
         let invariant = (!self.invariant.is_empty()).then(|| {
             format!(

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// The outcome of one line of an assertions file.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct AssertionResult {
     pub line: u32,
     pub text: String,
@@ -30,6 +30,9 @@ pub struct AssertionResult {
     /// `measured_value` is its number of routes.
     #[serde(default)]
     pub router: Option<String>,
+    /// For `never`, whose counts are of sessions: a route that can cross one of them, a new one if any.
+    #[serde(default)]
+    pub announcement: Option<String>,
     /// A router or column that the assertion names and that the change removes. The assertion then fails.
     pub error: Option<String>,
     /// Why the assertion checks less than it seems to.

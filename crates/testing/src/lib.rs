@@ -3,6 +3,7 @@
 mod case;
 mod edit_sequence;
 mod events;
+mod external;
 mod hierarchy;
 mod long_lists;
 mod network;
@@ -16,6 +17,7 @@ mod version_chain;
 pub use case::{RandomCase, list_pairs};
 pub use edit_sequence::EditSequence;
 pub use events::generate_event;
+pub use external::{generate_external_network, generate_external_policy, generate_session_condition};
 pub use hierarchy::{generate_hierarchy_network, generate_hierarchy_policies};
 pub use long_lists::LongLists;
 pub use network::{NetworkShape, generate_network};

@@ -11,6 +11,7 @@ mod increase;
 mod lanes;
 mod limits;
 mod measure;
+mod never;
 mod outcomes;
 mod parse;
 mod results;
@@ -31,6 +32,7 @@ use metaroute_network::{Network, hash_text, list_content_lines};
 use metaroute_policy::{Sources, compile};
 use metaroute_selector::PrefixTree;
 use metaroute_selector::{ColumnTypes, PrefixItem, PrefixSelector, RouterSelector, RouterTable};
+pub(crate) use never::list_claim_findings;
 pub(crate) use results::{AssertionOutputs, describe_failure};
 pub(crate) use screen::ViolationScreen;
 use serde::{Deserialize, Serialize};
@@ -48,6 +50,7 @@ pub struct Assertions {
     /// A cache key that does not retain the selectors, which can be megabytes long.
     pub(crate) text_hash: u64,
     items: Vec<Assertion>,
+    claims: Vec<never::Claim>,
     /// The standing exceptions, each with its line.
     pub(crate) exceptions: Vec<(u32, Allowance)>,
 }
@@ -139,22 +142,27 @@ impl Assertions {
     }
 
     fn add_line(&mut self, line: u32, content: &str) -> Result<(), String> {
-        match content.split_once(char::is_whitespace).filter(|(name, _)| name.eq_ignore_ascii_case("allow")) {
-            Some((_, exception)) => self.exceptions.push((line, exception.parse()?)),
-            None => self.items.push(parse::parse_assertion(line, content)?),
+        match content.split_once(char::is_whitespace) {
+            Some((name, exception)) if name.eq_ignore_ascii_case("allow") => {
+                self.exceptions.push((line, exception.parse()?))
+            }
+            Some((name, _)) if name.eq_ignore_ascii_case("never") => {
+                self.claims.push(never::Claim::parse(line, content)?)
+            }
+            _ => self.items.push(parse::parse_assertion(line, content)?),
         }
-        match self.items.len().max(self.exceptions.len()) <= MAX_ASSERTION_COUNT {
+        match self.len().max(self.exceptions.len()) <= MAX_ASSERTION_COUNT {
             true => Ok(()),
             false => Err(format!("the file has more than {MAX_ASSERTION_COUNT} assertions or exceptions")),
         }
     }
 
     pub fn len(&self) -> usize {
-        self.items.len()
+        self.items.len() + self.claims.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.items.is_empty()
+        self.len() == 0
     }
 
     /// Refuses an assertion that names a router, column or prefix that both `version` and `base` lack, since it could never
@@ -165,9 +173,10 @@ impl Assertions {
         }
         let read_types = |sources| compile(sources).map(|policy| ColumnTypes::new(&policy.program)).unwrap_or_default();
         let versions = std::iter::once(version).chain(base);
-        self.validate_names(
-            versions.map(|(network, sources)| RouterTable { network, types: read_types(sources) }).collect(),
-        )
+        let (tables, sources): (Vec<_>, Vec<_>) =
+            versions.map(|(network, sources)| (RouterTable { network, types: read_types(sources) }, sources)).unzip();
+        self.validate_claims(&tables, &sources)?;
+        self.validate_names(tables)
     }
 
     /// `tables` has the version, then its base if there is one.

@@ -8,7 +8,7 @@ use metaroute_selector::{Clauses, parse_clauses};
 
 const USAGE: &str = "expected `reachable`, `unreachable`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
     `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `max routes NUMBER`, `survives KINDS`, `prohibited`, \
-    `valley-free`, `only-change PREFIXES` or `allow FINDING`, \
+    `valley-free`, `only-change PREFIXES`, `never receive|send CONDITION` or `allow FINDING`, \
     then optionally `from ROUTERS` and `to PREFIXES`";
 
 pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String> {

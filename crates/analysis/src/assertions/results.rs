@@ -137,6 +137,7 @@ impl AssertionOutputs {
             example: counter.finish().example,
             link: None,
             router: None,
+            announcement: None,
             error,
             warning,
             is_partial: is_partial || self.partial_checks.contains(&check_index),

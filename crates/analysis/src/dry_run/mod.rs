@@ -144,6 +144,7 @@ impl DryRun<'_> {
     fn list_warnings(&self) -> Vec<String> {
         (self.model.compiled_policy().format_warnings(self.model.bindings().warnings()).into_iter())
             .chain(self.model.network().list_file_warnings())
+            .chain(self.model.network().list_session_warnings(self.model.bindings()))
             .chain(self.assertions.list_missing_base_warnings().filter(|_| self.base.is_none()))
             .collect()
     }
@@ -304,7 +305,11 @@ impl<'a> SliceRun<'a> {
         if phase != Some(0) {
             comparison.discard_diff_details();
         }
-        self.output.states.insert(phase, StateOutput { comparison, phase_lost_count });
+        let claims = match self.slices.owns_item(0) {
+            true => assertions.check_claims(changed.model(), base.map(|base| &**base.simulation.model())),
+            false => Vec::new(),
+        };
+        self.output.states.insert(phase, StateOutput { comparison, phase_lost_count, claims });
         Ok(())
     }
 

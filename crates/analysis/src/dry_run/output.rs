@@ -1,5 +1,6 @@
 //! Merges the slices of a dry run into its report.
 
+use crate::assertions::list_claim_findings;
 use crate::comparison::ComparisonOutput;
 use crate::diff::{BaseEvaluator, CauseFinder};
 use crate::error::Result;
@@ -41,6 +42,8 @@ pub(super) struct PhaseOutput {
 pub(super) struct StateOutput {
     pub(super) comparison: ComparisonOutput,
     pub(super) phase_lost_count: u64,
+    /// The results of `never`, which only the first slice has.
+    pub(super) claims: Vec<AssertionResult>,
 }
 
 impl crate::JobOutput {
@@ -96,6 +99,7 @@ impl DryRunOutput {
                 Entry::Occupied(mut entry) => {
                     entry.get_mut().comparison.merge(other.comparison);
                     entry.get_mut().phase_lost_count += other.phase_lost_count;
+                    entry.get_mut().claims.extend(other.claims);
                 }
             }
         }
@@ -125,12 +129,14 @@ impl DryRunOutput {
             findings.push((Some(0), StateFinding { count: report.unknown_names.len() as u64, ..finding }));
         }
         let mut reassignments = Vec::new();
-        for (phase, StateOutput { comparison, phase_lost_count }) in states {
+        for (phase, StateOutput { comparison, phase_lost_count, claims }) in states {
+            let is_allowed = comparison.exemptions.allows_all(FindingKind::Assertion);
+            findings.extend(list_claim_findings(&claims, is_allowed).map(|finding| (phase, finding)));
             let comparison = comparison.finish(assertions, network);
             findings.extend(comparison.findings.into_iter().map(|finding| (phase, finding)));
             reassignments.push((phase, comparison.reassignment));
             let set_phase = |result: AssertionResult| AssertionResult { phase: result.phase.and(phase), ..result };
-            results.extend(comparison.assertions.into_iter().map(|result| (phase, set_phase(result))));
+            results.extend(comparison.assertions.into_iter().chain(claims).map(|result| (phase, set_phase(result))));
             if let Some(index) = phase {
                 report.phases[index as usize].traffic = comparison.traffic;
             }

@@ -184,7 +184,7 @@ function createAssertions(results) {
     .toSorted((left, right) => Number(left.holds) - Number(right.holds))
     .map((result) => [
       createBadge(result.holds ? "holds" : "fails"),
-      [createElement("code", result.text), createElement("p", result.error ?? result.warning)],
+      [createElement("code", result.text), createElement("p", result.error ?? result.announcement ?? result.warning)],
       [result.violation_count, result.no_alternative_count > 0 && [" (", result.no_alternative_count, " unavoidable)"]],
       result.preexisting_count,
       [

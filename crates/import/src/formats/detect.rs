@@ -36,6 +36,8 @@ pub enum Format {
     RocketfuelLatencies,
     RocketfuelWeights,
     Caida,
+    /// Not a topology, and never detected: routes for an existing network.
+    Announcements,
 }
 
 impl fmt::Display for Format {
@@ -52,6 +54,7 @@ impl fmt::Display for Format {
             Self::RocketfuelLatencies => "Rocketfuel latencies",
             Self::RocketfuelWeights => "Rocketfuel weights",
             Self::Caida => "CAIDA AS relationships",
+            Self::Announcements => "announcements",
         })
     }
 }

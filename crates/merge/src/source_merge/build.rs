@@ -39,11 +39,17 @@ impl<'a> Tree<'a> {
         let imports = module.imports.iter().map(|(_, span)| ([*span; 2], None));
         let attributes = module.attributes.iter().map(|item| ([item.scope.span, item.name.span], Some(&item.domain)));
         let definitions = module.definitions.iter().chain(&module.policies);
-        let declarations =
-            imports.chain(attributes).chain(definitions.map(|item| ([item.name.span; 2], Some(&item.body))));
+        let externals = module.externals.iter().map(|condition| ([condition.span; 2], None));
+        let declarations = imports
+            .chain(attributes)
+            .chain(externals)
+            .chain(definitions.map(|item| ([item.name.span; 2], Some(&item.body))));
         let (mut items, mut end) = (Vec::new(), self.tokens.len());
         for ([first, last], body) in declarations.sorted_by_key(|(name, _)| name[0].start).rev() {
-            let keyword = self.trim_comments(0..self.locate_span(first).start).end - 1;
+            // The span of a condition lacks the parentheses around it.
+            let mut before = (0..self.locate_span(first).start).rev();
+            let keyword =
+                before.find(|&index| self.tokens[index].kind == TokenKind::Word).expect("a keyword comes first");
             let children = body.into_iter().map(|body| self.build_expression(body)).collect();
             let item = Node::new(Kind::Expression, self.trim_comments(keyword..end), children);
             items.push(Node { key_end: self.locate_span(last).end, ..item });
@@ -66,7 +72,9 @@ impl<'a> Tree<'a> {
         let children = match &expression.kind {
             _ if expression.span.range().len() < self.min_parent_bytes => Vec::new(),
             ExprKind::Qualified(list, _) | ExprKind::In(_, list) | ExprKind::HasAny(_, list) => vec![build(list)],
-            ExprKind::Not(operand) | ExprKind::Operation { operand, .. } => vec![build(operand)],
+            ExprKind::Not(operand) | ExprKind::Directed(_, operand) | ExprKind::Operation { operand, .. } => {
+                vec![build(operand)]
+            }
             ExprKind::And(operands) => operands.iter().map(build).collect(),
             ExprKind::List(items) => {
                 // One `Prefixes` spans several entries.
@@ -154,7 +162,10 @@ impl<'a> Tree<'a> {
         let open = self.find_token(arguments.last().map_or(tokens.start, |last| last.tokens.end).., "{");
         let mut children = vec![Node::new(Kind::Expression, tokens.start + 1..open, arguments)];
         match block {
-            Block::Rules { originate, extend } => children.extend([originate, extend].map(build)),
+            Block::Rules { originate, extend, sessions } => {
+                let rules = [originate, extend].into_iter().chain(sessions.iter().flatten());
+                children.extend(rules.sorted_by_key(|rule| rule.span.start).map(build))
+            }
             Block::Denials(rules) => {
                 let rules = rules.iter().map(|(condition, span)| {
                     Node::new(Kind::Expression, self.locate_span(*span), vec![build(condition)])

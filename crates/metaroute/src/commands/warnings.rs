@@ -13,6 +13,9 @@ pub(super) fn print_policy_warnings(policy: &Policy, network: &Network) {
     for warning in policy.warnings.iter().chain(bindings.iter().flat_map(|bindings| bindings.warnings())) {
         print_diagnostic(format_args!("Warning: {}: {}", policy.sources.locate_span(warning.span), warning.message));
     }
+    for warning in bindings.iter().flat_map(|bindings| network.list_session_warnings(bindings)) {
+        print_diagnostic(format_args!("Warning: {warning}"));
+    }
 }
 
 /// Prints the warnings about the inventory of `request`, which the cluster does not store. The cluster reports any error.

@@ -1,6 +1,6 @@
 //! BGP policies on a cluster.
 
-use crate::common::{run_json, write_file};
+use crate::common::{get_repository_path, run_json, write_file};
 use crate::fixture::{TestCluster, assert_contains, summarize_phase, wait_until};
 use metaroute_testing::{create_rng, generate_hierarchy_network};
 use std::fs;
@@ -65,4 +65,27 @@ fn hierarchy_with_a_route_map_follows_edits_and_refuses_a_cycle() {
     assert_contains(output.stdout, "its own indirect provider");
     update_links(files.links.replace("customer,1,120", "peer,1,100")).assert_status(0);
     assert_ne!(wait_for_simulated_routes(&cluster, &policy), second_digest);
+}
+
+#[test]
+fn gate_proves_stored_never_lines_and_an_edit_closes_a_session() {
+    let (example, network) = (get_repository_path("examples/external-neighbors"), TempDir::new().unwrap());
+    let files = metaroute_network::NetworkFiles::read(&example).unwrap();
+    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
+    let (sources, text) = (TempDir::new().unwrap(), fs::read_to_string(example.join("policy.mr")).unwrap());
+    let policy = write_file(&sources, "edge.mr", &text);
+    let cluster = TestCluster::start_with_policy(network, &policy, 2);
+    let first_digest = wait_for_simulated_routes(&cluster, &policy);
+    cluster.run_json(0, &[&"assertions", &"set", &example.join("intent.txt")]);
+
+    write_file(&sources, "edge.mr", text.replace("[64500:420, 64500:429]", "[64500:429]"));
+    let output = cluster.run_command(&[&"rollout", &policy]).assert_status(1);
+    assert_contains(output.stdout, "communities={64500:420}, and sends it to larch");
+
+    // The fifth route of birch is accepted, which exceeds its limit.
+    write_file(&sources, "edge.mr", text.replace("[64510]", "[64999]"));
+    let output = cluster.run_command(&[&"rollout", &policy]).assert_status(1);
+    assert_contains(output.stdout + &output.stderr, "north closes its session with birch");
+    cluster.run_json(0, &[&"rollout", &policy, &"--allow=loss", &"--allow=assertion", &"--allow=diversion"]);
+    assert_ne!(wait_for_simulated_routes(&cluster, &policy), first_digest);
 }

@@ -62,7 +62,7 @@ impl<'a> Checker<'a> {
 
     pub(super) fn reject_block(&mut self, term: Term<'a>, call: &Call) -> Option<()> {
         if call.block.is_none() {
-            return Some(());
+            return self.reject_binding(term, call);
         }
         let diagnostic = Diagnostic::error(
             term.locate_span(call.callee.span),

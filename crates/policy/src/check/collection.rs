@@ -120,7 +120,7 @@ impl<'a> Checker<'a> {
             return Some(algebra);
         }
         let (components, _) = algebra.flatten();
-        if !matches!(algebra.kind, AlgebraKind::Lex | AlgebraKind::Filter { .. }) {
+        if !matches!(algebra.kind, AlgebraKind::Lex | AlgebraKind::Filter { .. } | AlgebraKind::Boundary(_)) {
             algebra = Algebra { kind: AlgebraKind::Lex, children: vec![algebra.clone()], ..algebra };
         }
         for set in ids {

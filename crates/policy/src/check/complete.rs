@@ -2,7 +2,7 @@
 
 use super::outline::{Body, Outline, Rules};
 use super::{Checker, Phase};
-use crate::{Action, Algebra, AlgebraKind, Component, ComponentId, Condition, Denial, Diagnostic};
+use crate::{Action, Algebra, AlgebraKind, Component, ComponentId, Condition, Diagnostic};
 
 /// The size that checking charges for one value of an `in` list.
 const CHECKED_VALUE_SIZE: usize = 2;
@@ -71,11 +71,9 @@ impl<'a> Checker<'a> {
                 AlgebraKind::Union { selector: self.check_component(first, rules)? }
             }
             Body::Filter(rules) => {
-                let denials = self.check_items(outline.term, rules, "deny", |checker, term, (condition, span)| {
-                    let condition = checker.check_condition(term.with_expression(condition));
-                    checker.allow_lists.finish_denial();
-                    Some(Denial { condition: condition?, span: term.locate_span(*span) })
-                })?;
+                let (denials, directed) = self.check_denials(outline.term, rules)?;
+                directed.first().map_or(Some(()), |(_, denial)| self.require_external(denial.span))?;
+                self.sessions.denials.extend(directed);
                 AlgebraKind::Filter { denials: denials.into() }
             }
         })
@@ -87,9 +85,10 @@ impl<'a> Checker<'a> {
         let originate = self.check_action(rules.originate, &signature);
         self.phase = Phase::Extend;
         let extend = self.check_action(rules.extend, &signature);
-        let extend = self.append_terms(extend, id, &signature);
+        let extend = self.append_terms(extend, (id, None), &signature);
+        let sessions = self.check_session_rules(id, rules.sessions, &signature);
         self.component = None;
-        signature.to_component(originate?, extend?)
+        sessions.and(signature.to_component(originate?, extend?))
     }
 }
 

@@ -81,6 +81,9 @@ impl<'a> Checker<'a> {
             ExprKind::Call(call) if RPKI_CONDITIONS.contains(&call.callee.text.as_str()) => {
                 checker.check_origin_validation(term, call)
             }
+            ExprKind::Call(call) if checker.sessions.directed_call == Some(term.span()) => {
+                check_operand(checker, term, &call.positional[0])
+            }
             _ => checker.report_mismatch(term, "a condition", &RPKI_CONDITIONS),
         })
     }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::outline::list_constructors;
 use super::trace::Event;
-use super::{Checker, Declared, Origin, Phase, Term, ValueType, suggest_name};
+use super::{Checker, Declared, ModulePart, Origin, Phase, Term, ValueType, suggest_name};
 use crate::compile::ModuleFile;
 use crate::load::FileKind;
 use crate::syntax::ast::{AttributeDeclaration, Definition, Name, Verb};
@@ -30,6 +30,9 @@ impl<'a> Checker<'a> {
         for &(origin, part) in &parts {
             part.attributes.iter().for_each(|attribute| _ = self.declare_attribute(attribute, origin));
         }
+        let list_externals =
+            |&(origin, part): &ModulePart<'a>| part.externals.iter().map(move |condition| Term::new(condition, origin));
+        self.sessions.externals = parts.iter().flat_map(list_externals).collect();
         self.declared_attribute_count = self.program.attributes.len();
         if self.references.is_some() {
             self.record_declarations(&modules[0]);

@@ -9,8 +9,10 @@
 
 mod action;
 mod allow_list;
+mod announcement;
 mod arguments;
 mod base;
+mod boundary;
 mod collection;
 mod collection_action;
 mod complete;
@@ -49,6 +51,7 @@ use crate::syntax::ast::{ExprKind, Module};
 use crate::{Algebra, Analysis, ComponentId, Diagnostic, Operand, Policy, Program, Reference, Scope, Sources, Span};
 use allow_list::AllowLists;
 use base::Signature;
+use boundary::Sessions;
 use domain::ValueType;
 pub(crate) use expand::Origin;
 use expand::{Declared, Frame, Term};
@@ -111,6 +114,7 @@ struct Checker<'a> {
     component: Option<ComponentId>,
     /// Those around that component, the outermost first.
     route_maps: Vec<RouteMap<'a>>,
+    sessions: Sessions<'a>,
     phase: Phase,
     depth: usize,
     expanded_size: usize,
@@ -199,6 +203,7 @@ impl<'a> Checker<'a> {
             tracer: Tracer::default(),
             component: None,
             route_maps: Vec::new(),
+            sessions: Sessions::default(),
             phase: Phase::Extend,
             depth: 0,
             expanded_size: 0,
@@ -214,6 +219,7 @@ impl<'a> Checker<'a> {
         self.signatures.clear();
         self.bindings.clear();
         self.phase = Phase::Extend;
+        self.declare_stage();
         let mut outline = self.outline_algebra(definition.get_body())?;
         self.assign_name(&mut outline, definition.get_name_span());
         self.name_anonymous_components();
@@ -221,6 +227,7 @@ impl<'a> Checker<'a> {
         self.start_tracing();
         let algebra = self.complete_algebra(outline)?;
         self.check_hierarchy_position(&algebra)?;
+        let algebra = self.add_boundary(algebra)?;
         self.append_ends(algebra)
     }
 

@@ -32,7 +32,8 @@ pub(super) enum Body<'a> {
     Scoped(Term<'a>),
     Filter(&'a Items<(Expr, RelativeSpan)>),
     Union(Rules<'a>),
-    RouteMap(Term<'a>),
+    /// The terms for `receive`, for `send` and for `extend`.
+    RouteMap([Option<Term<'a>>; 3]),
     Hierarchy(HierarchyLowering),
 }
 
@@ -40,6 +41,8 @@ pub(super) enum Body<'a> {
 pub(super) struct Rules<'a> {
     pub originate: Term<'a>,
     pub extend: Term<'a>,
+    /// Indexed by [`crate::Direction`].
+    pub sessions: [Option<Term<'a>>; 2],
 }
 
 /// The use of a `let` in the algebra.
@@ -154,11 +157,7 @@ impl<'a> Checker<'a> {
             "filter" => self.outline_filter(term, call)?,
             "union" => self.outline_union(term, call)?,
             "hierarchy" => self.outline_hierarchy(term, call)?,
-            "route_map" => {
-                self.reject_block(term, call)?;
-                let ([algebra, terms], _) = self.bind_arguments(term, call, ["algebra", "terms"], None)?;
-                (Body::RouteMap(terms), vec![self.outline_algebra(algebra)])
-            }
+            "route_map" => self.outline_route_map(term, call)?,
             name => {
                 let Some(constructor) = BASE_CONSTRUCTORS.iter().find(|constructor| constructor.name == name) else {
                     return report_mismatch(self);
@@ -171,13 +170,15 @@ impl<'a> Checker<'a> {
     }
 
     fn add_component(&mut self, term: Term<'a>, call: &'a Call, signature: Signature) -> Option<Rules<'a>> {
-        let Some(Block::Rules { originate, extend }) = &call.block else {
+        let Some(Block::Rules { originate, extend, sessions }) = &call.block else {
             let message =
                 format!("`{}(...)` must be followed by `{{ originate VALUE extend ACTION }}`", call.callee.text);
             return self.report_in(term, Diagnostic::error(term.span(), message));
         };
         self.push_signature(term, call, signature)?;
-        Some(Rules { originate: term.with_expression(originate), extend: term.with_expression(extend) })
+        self.declare_binding(term, call)?;
+        let sessions = sessions.each_ref().map(|action| Some(term.with_expression(action.as_ref()?)));
+        Some(Rules { originate: term.with_expression(originate), extend: term.with_expression(extend), sessions })
     }
 
     pub(super) fn push_signature(&mut self, term: Term<'a>, call: &'a Call, signature: Signature) -> Option<()> {
@@ -228,6 +229,7 @@ impl<'a> Checker<'a> {
     }
 
     fn outline_filter(&mut self, term: Term<'a>, call: &'a Call) -> Option<(Body<'a>, Children<'a>)> {
+        self.reject_binding(term, call)?;
         let ([algebra], _) = self.bind_arguments(term, call, ["algebra"], None)?;
         let Some(Block::Denials(denials)) = &call.block else {
             return self.report_in(

@@ -5,15 +5,15 @@
 use foldhash::HashMap;
 
 use super::base::Signature;
-use super::outline::{Body, Outline};
+use super::outline::{Body, Children, Outline};
 use super::{Checker, Phase, Term};
 use crate::syntax::Items;
-use crate::syntax::ast::{Expr, ExprKind};
-use crate::{Action, Algebra, ComponentId, Diagnostic, Operation};
+use crate::syntax::ast::{Call, Expr, ExprKind};
+use crate::{Action, Algebra, ComponentId, Diagnostic, Direction, Operation};
 
 #[derive(Clone, Copy)]
 pub(super) struct RouteMap<'a> {
-    terms: Term<'a>,
+    terms: [Option<Term<'a>>; 3],
     /// One bit for each of its components, and for those of them that run its `prohibit`.
     components: u64,
     filtering_components: u64,
@@ -27,7 +27,16 @@ pub(super) struct RouteMapRole {
 }
 
 impl<'a> Checker<'a> {
-    pub(super) fn complete_route_map(&mut self, outline: Outline<'a>, terms: Term<'a>) -> Option<Algebra> {
+    pub(super) fn outline_route_map(&mut self, term: Term<'a>, call: &'a Call) -> Option<(Body<'a>, Children<'a>)> {
+        self.reject_block(term, call)?;
+        let has_sessions = call.named.iter().any(|(name, _)| Direction::from_name(&name.text).is_some());
+        let parameters = ["algebra", "terms", "receive", "send"];
+        let arguments = self.match_arguments(term, call, &parameters, if has_sessions { 1 } else { 2 })?;
+        Some((Body::RouteMap([2, 3, 1].map(|index| arguments[index])), vec![self.outline_algebra(arguments[0]?)]))
+    }
+
+    pub(super) fn complete_route_map(&mut self, outline: Outline<'a>, terms: [Option<Term<'a>>; 3]) -> Option<Algebra> {
+        terms[..2].iter().flatten().try_for_each(|terms| self.require_external(terms.span()))?;
         let filtering_components = self.select_filtering_components(&outline)?;
         let components = outline.components.fold(0, |mask, id| mask | 1 << id);
         let child = outline.children.into_iter().next().flatten()?;
@@ -52,11 +61,12 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Returns `extend`, the own action of the component `id`, followed by those of the route maps around it.
+    /// Returns `extend`, the own action of the component `id`, followed by those of the route maps around it. With a
+    /// `direction`, all are for sessions.
     pub(super) fn append_terms(
         &mut self,
         extend: Option<Action>,
-        id: ComponentId,
+        (id, direction): (ComponentId, Option<Direction>),
         signature: &Signature,
     ) -> Option<Action> {
         if self.route_maps.is_empty() {
@@ -66,7 +76,10 @@ impl<'a> Checker<'a> {
             let RouteMap { terms, components, filtering_components } = route_map;
             checker.phase =
                 Phase::RouteMap(RouteMapRole { components, is_filtering: filtering_components & 1 << id != 0 });
-            checker.check_action(terms, signature)
+            match terms[direction.map_or(2, |direction| direction as usize)] {
+                Some(terms) => checker.check_action(terms, signature),
+                None => Some(Action::Apply(Operation::Keep, signature.span)),
+            }
         });
         self.phase = Phase::Extend;
         let (extend, actions) = (extend?, actions?.iter().map(remove_idle_rules).collect::<Vec<_>>());

@@ -10,7 +10,7 @@ use compact_str::CompactString;
 use super::segment::Segments;
 use super::{Items, PrefixEntries};
 use crate::ir::Fingerprint;
-use crate::{CommunityRange, Comparison, PrefixRange};
+use crate::{CommunityRange, Comparison, Direction, PrefixRange};
 
 /// A range of bytes that counts from the start of the innermost segment around it, or else of the file.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +39,8 @@ pub struct Module {
     pub attributes: Vec<AttributeDeclaration>,
     pub definitions: Vec<Definition>,
     pub policies: Vec<Definition>,
+    /// The condition of each `external`.
+    pub externals: Vec<Expr>,
     /// A declaration was lost to an error, so an unknown name may be a consequence of that error.
     pub is_incomplete: bool,
     /// The declarations that follow these.
@@ -95,6 +97,8 @@ pub enum ExprKind {
     Cost(Items<(Expr, Expr)>),
     Call(Box<Call>),
     Not(Box<Expr>),
+    /// What follows `deny` in `deny receive CONDITION`.
+    Directed(Direction, Box<Expr>),
     And(Items<Expr>),
     Or(Items<Expr>),
     Compare(Box<Expr>, Comparison, Box<Expr>),
@@ -181,6 +185,8 @@ pub struct Call {
     pub callee: Name,
     pub positional: Vec<Expr>,
     pub named: Vec<(Name, Expr)>,
+    /// The `NAME` in `as bgp.NAME`.
+    pub binding: Option<Name>,
     pub block: Option<Block>,
 }
 
@@ -189,6 +195,8 @@ pub enum Block {
     Rules {
         originate: Expr,
         extend: Expr,
+        /// Indexed by [`Direction`].
+        sessions: [Option<Expr>; 2],
     },
     /// Each condition with the span of its whole `deny` rule.
     Denials(Items<(Expr, RelativeSpan)>),
@@ -246,6 +254,7 @@ impl ExprKind {
             Self::Set(_) => "a set",
             Self::Cost(_) => "a cost table",
             Self::Not(_)
+            | Self::Directed(..)
             | Self::And(_)
             | Self::Or(_)
             | Self::Compare(..)

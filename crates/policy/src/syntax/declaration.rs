@@ -30,6 +30,8 @@ impl Parser<'_> {
             module.definitions.push(self.parse_definition(true)?);
         } else if self.consume_if("policy") {
             module.policies.push(self.parse_definition(false)?);
+        } else if self.consume_if("external") {
+            module.externals.push(self.parse_body());
         } else {
             return self.report_unexpected("`attribute`, `import`, `let` or `policy`");
         }

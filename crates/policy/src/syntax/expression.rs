@@ -3,7 +3,7 @@
 use super::ast::{Block, Call, Expr, ExprKind, Name, Property, RelativeSpan, Verb};
 use super::lexer::TokenKind;
 use super::{Items, Parser};
-use crate::{Comparison, Span};
+use crate::{Comparison, Direction, Span};
 
 const COMPARISONS: [(&str, Comparison); 6] = [
     ("==", Comparison::Equal),
@@ -217,7 +217,7 @@ impl Parser<'_> {
     }
 
     fn parse_call(&mut self, callee: Name, brace: TrailingBrace) -> Option<ExprKind> {
-        let mut call = Box::new(Call { callee, positional: Vec::new(), named: Vec::new(), block: None });
+        let mut call = Box::new(Call { callee, positional: Vec::new(), named: Vec::new(), binding: None, block: None });
         self.parse_delimited(["(", ")"], |parser| {
             if parser.peek_text(1) == "=" {
                 let name = parser.parse_name("a parameter name")?;
@@ -228,6 +228,11 @@ impl Parser<'_> {
             }
             Some(())
         })?;
+        if self.peek_text(2) == "." && self.consume_if("as") {
+            self.expect_token("bgp")?;
+            self.consume_token();
+            call.binding = Some(self.parse_name("the name of a BGP attribute")?);
+        }
         if brace == TrailingBrace::Consume && self.consume_if("{") {
             let has_denials = call.callee.text == "filter" || self.is_at("deny");
             call.block = Some(if has_denials { self.parse_denials()? } else { self.parse_rules()? });
@@ -238,10 +243,39 @@ impl Parser<'_> {
     fn parse_rules(&mut self) -> Option<Block> {
         self.expect_token("originate")?;
         let originate = self.parse_or_resume_at("extend")?;
+        let mut sessions = [None, None];
+        self.parse_session_rules(&mut sessions)?;
         self.expect_token("extend")?;
         let extend = self.parse_expression()?;
+        self.parse_session_rules(&mut sessions)?;
         self.expect_token("}")?;
-        Some(Block::Rules { originate, extend })
+        Some(Block::Rules { originate, extend, sessions })
+    }
+
+    /// Parses a `receive` and a `send`, if they come next and `sessions` lacks them.
+    fn parse_session_rules(&mut self, sessions: &mut [Option<Expr>; 2]) -> Option<()> {
+        while let Some(direction) = Direction::from_name(self.peek_text(0))
+            && sessions[direction as usize].is_none()
+        {
+            self.consume_token();
+            sessions[direction as usize] = Some(self.parse_expression()?);
+        }
+        Some(())
+    }
+
+    /// Parses what follows `deny`. `receive` and `send` can also be names, and only the checker can tell `send (A or B)`
+    /// from a call.
+    fn parse_denied_condition(&mut self) -> Option<Expr> {
+        let start = self.peek_token(0).span;
+        let is_followed_by = |texts: &[&str]| texts.iter().any(|text| self.peek_text(1).eq_ignore_ascii_case(text));
+        let direction = Direction::from_name(self.peek_text(0)).filter(|_| {
+            is_followed_by(&["not"])
+                || (self.is_operand(1) && !is_followed_by(&["(", "in", "first", "last", "length", "cost"]))
+        });
+        let Some(direction) = direction else { return self.parse_or_resume_at("deny") };
+        self.consume_token();
+        let condition = Box::new(self.parse_or_resume_at("deny")?);
+        Some(Expr { kind: ExprKind::Directed(direction, condition), span: self.close_span(start) })
     }
 
     fn parse_denials(&mut self) -> Option<Block> {
@@ -252,7 +286,7 @@ impl Parser<'_> {
     fn append_denial(&mut self, denials: &mut Vec<(Expr, RelativeSpan)>) -> Option<()> {
         let start = self.peek_token(0).span;
         if self.consume_if("deny") {
-            let denial = (self.parse_or_resume_at("deny")?, self.close_span(start));
+            let denial = (self.parse_denied_condition()?, self.close_span(start));
             if self.is_at("deny") || self.is_at("}") {
                 denials.push(denial);
                 return Some(());

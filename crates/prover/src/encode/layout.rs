@@ -79,6 +79,10 @@ impl<'a> Layout<'a> {
             | AlgebraKind::Scoped { .. }
             | AlgebraKind::Filter { .. }
             | AlgebraKind::Hierarchy { .. } => {}
+            AlgebraKind::Boundary(_) => {
+                let components = &self.program.components;
+                node.components.clone().for_each(|id| self.visit_component(&components[id], id));
+            }
             AlgebraKind::Union { selector } => {
                 let ComponentKind::Ranked(arms) = &selector.kind else { unreachable!("a selector is ranked") };
                 for (&arm, child) in arms.iter().zip(&node.children) {
@@ -99,7 +103,7 @@ impl<'a> Layout<'a> {
             collect_insertions(&component.extend, &mut symbols);
             self.insertions.extend(symbols.iter().map(|&symbol| (id, symbol)));
             if !matches!(component.kind, ComponentKind::Tags { default_cost: 0, .. }) {
-                self.probes[id] = symbols;
+                self.probes[id].extend(symbols);
             }
         }
         if let ComponentKind::Tags { costs, .. } = &component.kind {

@@ -50,6 +50,14 @@ fn list_rows(result: &AssertionResult) -> Vec<(&'static str, String)> {
         rows.push(("  path", format_path(&example.path)));
         rows.extend(result.measured_value.map(|value| ("  measured", value.separate_with_commas())));
     }
+    if let Some(announcement) = &result.announcement {
+        let [total, preexisting] = format_counts([result.violation_count, result.preexisting_count]);
+        rows.push(("  sessions", format!("{total}{}, such as: {announcement}", qualify_state(result.phase))));
+        rows.extend(
+            (result.preexisting_count > 0)
+                .then(|| ("  in the base", format!("{preexisting} of them violate it without the change too"))),
+        );
+    }
     if let Some(link) = &result.link {
         let [total, preexisting] = format_counts([result.violation_count, result.preexisting_count]);
         rows.push(("  links", format!("{total}{}, such as {}", qualify_state(result.phase), format_link(link))));

@@ -4,14 +4,15 @@ use super::summary::NetworkSummary;
 use crate::output::{Output, start_progress};
 use crate::output_files::OutputDirectory;
 use itertools::Itertools;
-use metaroute_import::{AssumptionSummary, Format, ImportOptions, import_network};
+use metaroute_import::{AssumptionSummary, Format, ImportOptions, import_announcements, import_network};
 use std::path::PathBuf;
 
 const ASSUMPTIONS_FILE: &str = "assumptions.csv";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// GraphML, GML, SNDlib, REPETITA, containerlab, NetBox cables, Rocketfuel or CAIDA; plain, gzip or bzip2
+    /// GraphML, GML, SNDlib, REPETITA, containerlab, NetBox cables, Rocketfuel or CAIDA; plain, gzip or bzip2. With
+    /// --announcements, a network directory
     file: PathBuf,
     #[command(flatten)]
     output_directory: OutputDirectory,
@@ -30,6 +31,9 @@ pub(crate) struct Arguments {
     /// NetBox's CSV export of devices, which its export of cables needs
     #[arg(long, value_name = "FILE")]
     devices: Option<PathBuf>,
+    /// An MRT table dump or a CSV table of the routes that the external routers of the network announce
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["destinations", "demands", "demand_model", "devices"])]
+    announcements: Option<PathBuf>,
     /// Take the complete records of a truncated file
     #[arg(long)]
     allow_truncated: bool,
@@ -52,15 +56,18 @@ struct Report {
 impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<()> {
         let progress = start_progress("Importing", None);
-        let imported = import_network(ImportOptions {
-            topology: &self.file,
-            destinations: self.destinations.as_deref(),
-            origin_column: self.origin_column.as_deref(),
-            demands: self.demands.as_deref(),
-            has_undirected_demands: self.demand_model.map(|model| model == DemandModel::Undirected),
-            devices: self.devices.as_deref(),
-            allow_truncated: self.allow_truncated,
-        })?;
+        let imported = match &self.announcements {
+            Some(path) => import_announcements(&self.file, path, self.allow_truncated)?,
+            None => import_network(ImportOptions {
+                topology: &self.file,
+                destinations: self.destinations.as_deref(),
+                origin_column: self.origin_column.as_deref(),
+                demands: self.demands.as_deref(),
+                has_undirected_demands: self.demand_model.map(|model| model == DemandModel::Undirected),
+                devices: self.devices.as_deref(),
+                allow_truncated: self.allow_truncated,
+            })?,
+        };
         let summary = NetworkSummary::new(&self.output_directory.path, &imported.files, imported.region_count)?;
         let assumptions_csv = imported.assumptions.format_csv();
         let files = imported.files.list_files().into_iter().chain([(ASSUMPTIONS_FILE, assumptions_csv.as_str())]);
@@ -75,6 +82,9 @@ fn render_report(Report { format, summary, assumptions }: &Report) -> String {
     let lines = assumptions.iter().map(|AssumptionSummary { column, reason, count, example }| {
         format!("{count:>8}  {column:14}  {reason} ({example})")
     });
+    if assumptions.is_empty() {
+        return format!("Read {format}.\n{summary}");
+    }
     format!(
         "Read {format}.\n{summary}\nAssumed, with an example ({ASSUMPTIONS_FILE} lists each):\n{}",
         lines.format("\n")

@@ -1,0 +1,184 @@
+//! `never receive` and `never send`: assertions about every route that could cross a session with an external router.
+
+use super::{Assertions, describe_failure};
+use crate::AssertionResult;
+use crate::error::{AnalysisError, Result};
+use crate::gate::{StateFinding, Subject};
+use itertools::Itertools;
+use metaroute_engine::Model;
+use metaroute_network::{ArcContext, ArcId, Network};
+use metaroute_policy::{Claims, Direction, Sources, poll_cancellation};
+use metaroute_prover::{ClaimProver, ClaimResult};
+use metaroute_report::abbreviate_text;
+use metaroute_selector::{RouterSelector, RouterTable, select_routers};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Claim {
+    line: u32,
+    /// Abbreviated for reports.
+    text: String,
+    direction: Direction,
+    condition: String,
+    /// The internal ends of the sessions.
+    routers: RouterSelector,
+}
+
+/// The sessions on which a claim is not proved, or why it does not apply to a version.
+type Outcome = Result<Sessions, String>;
+
+#[derive(Default)]
+struct Sessions {
+    count: usize,
+    /// The names of the sender and the receiver, and what can cross the session.
+    violations: Vec<([String; 2], String)>,
+}
+
+impl Claim {
+    /// `text` starts with `never`.
+    pub(super) fn parse(line: u32, text: &str) -> Result<Self, String> {
+        let usage = || format!("`{text}`: expected `never receive CONDITION` or `never send CONDITION`");
+        let split_word = |text| str::trim_start(text).split_once(char::is_whitespace);
+        let (direction, rest) = split_word(text).and_then(|(_, rest)| split_word(rest)).ok_or_else(usage)?;
+        let direction = Direction::from_name(direction).ok_or_else(usage)?;
+        // A selector has no quotes, so this `from` is not within a quoted symbol.
+        let clause =
+            rest.to_ascii_lowercase().replace('\t', " ").rfind(" from ").filter(|&index| !rest[index..].contains('"'));
+        let (condition, routers) = match clause {
+            Some(index) => (&rest[..index], rest[index + " from ".len()..].trim().parse()?),
+            None => (rest, RouterSelector::default()),
+        };
+        Ok(Self { line, text: abbreviate_text(text), direction, condition: condition.to_owned(), routers })
+    }
+
+    fn select_routers(&self, table: &RouterTable) -> Result<Vec<bool>, String> {
+        let (is_selected, errors) = select_routers(&self.routers, table);
+        errors.into_iter().next().map_or(Ok(is_selected), Err)
+    }
+
+    /// `base` is the outcome without the change.
+    fn to_result(&self, outcome: Outcome, base: Option<&Outcome>) -> AssertionResult {
+        let result = AssertionResult { line: self.line, text: self.text.clone(), holds: true, ..Default::default() };
+        let Sessions { count, violations } = match outcome {
+            Ok(sessions) => sessions,
+            Err(error) if base.is_some_and(Result::is_ok) => {
+                return AssertionResult { holds: false, phase: Some(0), error: Some(error), ..result };
+            }
+            // Only a stored assertion applies to no version, and it must not prevent a change.
+            Err(error) => return AssertionResult { warning: Some(error), is_partial: true, ..result },
+        };
+        let old: foldhash::HashSet<_> =
+            base.into_iter().flatten().flat_map(|base| &base.violations).map(|(ends, _)| ends).collect();
+        let (preexisting, new): (Vec<_>, Vec<_>) = violations.iter().partition(|(ends, _)| old.contains(ends));
+        AssertionResult {
+            holds: violations.is_empty(),
+            phase: (!violations.is_empty()).then_some(0),
+            violation_count: violations.len() as u64,
+            preexisting_count: preexisting.len() as u64,
+            announcement: new.first().or(preexisting.first()).map(|(_, description)| description.clone()),
+            warning: (count == 0).then(|| "it selects no session with an external router".to_owned()),
+            ..result
+        }
+    }
+}
+
+/// Compiles `claims` in as few groups as their errors allow.
+fn compile_groups<'a>(claims: &'a [Claim], sources: &Sources) -> Vec<(&'a [Claim], Result<Claims, String>)> {
+    let conditions = claims.iter().map(|claim| (claim.direction, claim.condition.as_str())).collect_vec();
+    match Claims::compile(sources, &conditions) {
+        Err(_) if claims.len() > 1 && Claims::compile(sources, &[]).is_ok() => {
+            claims.chunks(claims.len().div_ceil(2)).flat_map(|half| compile_groups(half, sources)).collect()
+        }
+        result => vec![(claims, result)],
+    }
+}
+
+fn decide_claims(claims: &[Claim], model: &Model) -> Vec<Outcome> {
+    let decide_group = |(group, compiled): (&[Claim], Result<Claims, String>)| {
+        let outcomes = compiled.and_then(|compiled| decide_group(group, &compiled, &RouterTable::new(model)));
+        outcomes.unwrap_or_else(|error| group.iter().map(|_| Err(error.clone())).collect())
+    };
+    compile_groups(claims, model.compiled_policy().sources()).into_iter().flat_map(decide_group).collect()
+}
+
+/// Sessions that are down count too, so that no failure or repair changes an outcome.
+fn decide_group(claims: &[Claim], compiled: &Claims, table: &RouterTable) -> Result<Vec<Outcome>, String> {
+    let (network, program): (&Network, _) = (table.network, &*compiled.policy.program);
+    let bindings = &network.bind_declarations(program, None).map_err(|error| error.to_string())?;
+    let query_program = compiled.build_query_program(bindings.symbols());
+    let mut prover = ClaimProver::new(compiled, &query_program);
+    let create_context = |arc, prefix| ArcContext { program, network, bindings, arc, prefix };
+    let arcs = Direction::ALL.map(|direction| {
+        let is_session = |&arc: &ArcId| compiled.is_session(direction, &create_context(arc, Default::default()));
+        (0..network.arc_count() as ArcId).filter(is_session).collect_vec()
+    });
+    let decide_claim = |(index, claim): (usize, &Claim)| {
+        let (is_selected, mut sessions) = (claim.select_routers(table)?, Sessions::default());
+        for &arc in &arcs[claim.direction as usize] {
+            poll_cancellation();
+            let ends = [network.get_sender(arc), network.get_receiver(arc)];
+            if !is_selected[ends[usize::from(claim.direction == Direction::Receive)] as usize] {
+                continue;
+            }
+            sessions.count += 1;
+            let [sender, receiver] = ends.map(|router| network.get_router_name(router));
+            let description = match (prover.decide_claim(index, |prefix| create_context(arc, prefix)), claim.direction)
+            {
+                (ClaimResult::Holds, _) => continue,
+                (ClaimResult::Unknown, _) => format!("no proof was found for the routes from {sender} to {receiver}"),
+                (ClaimResult::Fails(prefix, route), direction) => {
+                    let route = compiled.format_route(direction, &route, bindings.symbols());
+                    match direction {
+                        Direction::Receive => format!("{sender} sends {prefix} {route}, and {receiver} accepts it"),
+                        Direction::Send => format!("{sender} has {prefix} {route}, and sends it to {receiver}"),
+                    }
+                }
+            };
+            sessions.violations.push(([sender, receiver].map(str::to_owned), description));
+        }
+        Ok(sessions)
+    };
+    Ok(claims.iter().enumerate().map(decide_claim).collect())
+}
+
+impl Assertions {
+    /// Refuses a `never` that applies to none of the versions that `tables` and `sources` describe.
+    pub(super) fn validate_claims(&self, tables: &[RouterTable], sources: &[&Sources]) -> Result<()> {
+        let list_errors = |version: usize| {
+            let groups = compile_groups(&self.claims, sources[version]).into_iter();
+            let errors = groups.flat_map(|(group, compiled)| {
+                let error = compiled.err();
+                group.iter().map(move |claim| error.clone().or_else(|| claim.select_routers(&tables[version]).err()))
+            });
+            errors.collect_vec()
+        };
+        let errors = if self.claims.is_empty() { Vec::new() } else { list_errors(0) };
+        let base_errors = if errors.iter().any(Option::is_some) { list_errors(tables.len() - 1) } else { Vec::new() };
+        let mut rows = itertools::izip!(&self.claims, errors, base_errors);
+        let invalid = rows.find_map(|(claim, error, base_error)| Some((claim.line, base_error.and(error)?)));
+        invalid.map_or(Ok(()), |(line, message)| Err(AnalysisError::from_line(&self.file_name, line, message)))
+    }
+
+    /// Returns the result of each `never`. It reads no routes.
+    pub(crate) fn check_claims(&self, model: &Model, base: Option<&Model>) -> Vec<AssertionResult> {
+        if self.claims.is_empty() {
+            return Vec::new();
+        }
+        let outcomes = decide_claims(&self.claims, model);
+        let is_proved = |outcome: &Outcome| outcome.as_ref().is_ok_and(|sessions| sessions.violations.is_empty());
+        let base = base.filter(|_| !outcomes.iter().all(is_proved)).map(|base| decide_claims(&self.claims, base));
+        let results = self.claims.iter().zip(outcomes).enumerate();
+        results
+            .map(|(index, (claim, outcome))| claim.to_result(outcome, base.as_ref().map(|base| &base[index])))
+            .collect()
+    }
+}
+
+/// Yields a finding for each of `results` that is a regression.
+pub(crate) fn list_claim_findings(results: &[AssertionResult], is_allowed: bool) -> impl Iterator<Item = StateFinding> {
+    results.iter().filter(|result| result.is_regression()).map(move |result| StateFinding {
+        count: result.new_violation_count().max(1),
+        detail: result.error.iter().chain(&result.announcement).map(|text| format!(": {text}")).collect(),
+        ..StateFinding::new(Subject::Assertion(result.line), is_allowed, describe_failure(&result.text))
+    })
+}

@@ -1,0 +1,117 @@
+//! Policies with external routers, against the reference evaluator.
+
+use std::sync::Arc;
+
+use metaroute_engine::{Model, Progress, Simulation};
+use metaroute_network::{ArcContext, ArcId, Network};
+use metaroute_plain::Options;
+use metaroute_policy::{Claims, Direction};
+use metaroute_prover::{ClaimProver, ClaimResult};
+use metaroute_testing::{
+    Oracle, TestRng, compile_policy, create_rng, for_each_seed, generate_external_network, generate_external_policy,
+    generate_session_condition,
+};
+use rand::Rng;
+
+fn apply_random_event(rng: &mut TestRng, network: &mut Network) {
+    let arc = rng.random_range(0..network.arc_count() as ArcId);
+    let [router, neighbor] = [network.get_receiver(arc), network.get_sender(arc)].map(|id| network.get_router_name(id));
+    let number = rng.random_range(1..7);
+    let event = match rng.random_range(0..4) {
+        0 => format!("link-down {router} {neighbor}"),
+        1 => format!("link-set {router} {neighbor} max_prefixes={number} cost={number}"),
+        _ => format!("announce 10.0.{number}.0/24 {neighbor} as_path={number} communities=1:2"),
+    };
+    network.apply(&event.parse().unwrap()).unwrap();
+}
+
+#[test]
+fn routes_follow_edits_and_events_that_close_and_open_sessions() {
+    let (progress, mut routed_count, mut closed_by_edit_count) = (Progress::default(), 0, 0);
+    for_each_seed(150, |seed| {
+        let rng = &mut create_rng(seed);
+        let mut policy = Arc::new(compile_policy(&generate_external_policy(rng)));
+        let mut network = generate_external_network(rng).parse().unwrap();
+        let model = Model::new(policy.clone(), network.clone()).unwrap();
+        let mut simulation =
+            Simulation::converge(model.into(), &Vec::from_iter(network.list_destinations()), &progress);
+        for _ in 0..6 {
+            assert!(metaroute_prover::is_accepted(&policy));
+            let oracle = Oracle::solve(&policy.program, &network);
+            oracle.assert_ranks_rise(&policy.program);
+            oracle.assert_selections(|router, destination| simulation.get_selection(router, destination));
+            let options = Options { seed, timeout: None };
+            let plain = metaroute_plain::Simulation::converge(simulation.model().clone(), options, &progress);
+            oracle.assert_selections(|router, destination| plain.get_selection(router, destination));
+            routed_count += oracle.compute_totals().routed_count;
+            let is_edit = rng.random();
+            match is_edit {
+                true => policy = Arc::new(compile_policy(&generate_external_policy(rng))),
+                false => apply_random_event(rng, &mut network),
+            }
+            let model = simulation.model().derive(policy.clone(), network.clone()).unwrap();
+            closed_by_edit_count +=
+                u32::from(is_edit && !model.bindings().has_same_closed_sessions(simulation.model().bindings()));
+            simulation = simulation.apply_model(model.into(), &Vec::from_iter(network.list_destinations()), &progress);
+        }
+    });
+    assert!(routed_count > 20_000 && closed_by_edit_count > 50, "{routed_count} {closed_by_edit_count}");
+}
+
+#[test]
+fn no_route_contradicts_a_proved_claim() {
+    let (mut proved_count, mut refuted_count, mut unknown_count) = (0, 0, 0);
+    for_each_seed(150, |seed| {
+        let rng = &mut create_rng(seed);
+        let (source, network) = (generate_external_policy(rng), &generate_external_network(rng).parse().unwrap());
+        let conditions = [(); 8].map(|()| [(); 2].map(|()| generate_session_condition(rng)).join(" and "));
+        let rules = Vec::from_iter(Direction::ALL.into_iter().cycle().zip(conditions.iter().map(String::as_str)));
+        let claims = Claims::compile(&compile_policy(&source).sources, &rules).unwrap();
+        let program = &*claims.policy.program;
+        let (bindings, oracle) = (&network.bind(program).unwrap(), Oracle::solve(program, network));
+        let query_program = claims.build_query_program(bindings.symbols());
+        let mut prover = ClaimProver::new(&claims, &query_program);
+        for (index, arc) in itertools::iproduct!(0..rules.len(), 0..network.arc_count() as ArcId) {
+            let create_context = |prefix| ArcContext { program, network, bindings, arc, prefix };
+            if !claims.is_session(rules[index].0, &create_context(Default::default())) {
+                continue;
+            }
+            let is_contradicted = |destination| {
+                let route = oracle.get_route(network.get_sender(arc), destination);
+                let context = create_context(network.get_prefix(destination));
+                route.is_some_and(|route| claims.is_contradicted(index, &route.weight, &context))
+            };
+            match prover.decide_claim(index, create_context) {
+                ClaimResult::Holds => {
+                    assert!(
+                        !network.list_destinations().any(is_contradicted),
+                        "{:?} on arc {arc}:\n{source}",
+                        rules[index]
+                    );
+                    proved_count += 1;
+                }
+                ClaimResult::Fails(..) => refuted_count += 1,
+                ClaimResult::Unknown => unknown_count += 1,
+            }
+        }
+    });
+    let counts = [proved_count, refuted_count, unknown_count];
+    assert!(proved_count > 1000 && refuted_count > 1000 && unknown_count * 100 < refuted_count, "{counts:?}");
+}
+
+#[test]
+fn edit_of_a_long_filter_for_sessions_reuses_the_other_rules() {
+    let rng = &mut create_rng(0);
+    let generate_rule = |index: usize| {
+        format!("deny {} (link.cost == 1) and {}\n", ["send", "receive"][index % 2], generate_session_condition(rng))
+    };
+    let mut rules = Vec::from_iter((0..4000).map(generate_rule));
+    let source = generate_external_policy(rng);
+    let compile_rules =
+        |rules: &[String]| compile_policy(&format!("{}{}}}", source.strip_suffix('}').unwrap(), rules.concat()));
+    let base = compile_rules(&rules);
+    rules.insert(2000, "deny send router.name == \"r1\" and route.communities has 9:9\n".to_owned());
+    let edited = compile_rules(&rules);
+    assert!(edited.program == metaroute_policy::compile_uncached(&edited.sources).unwrap().program);
+    assert!(edited.checked_step_count * 5 < base.checked_step_count);
+}
