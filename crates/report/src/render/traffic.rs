@@ -29,7 +29,7 @@ fn format_milliseconds(microseconds: f64) -> String {
     format!("{} ms", microseconds.round() / 1000.0)
 }
 
-/// Returns one line about the traffic of phase 0, if the network has demands.
+/// Returns one line about the traffic of phase 0, and of a later phase that drops more, if the network has demands.
 pub(super) fn summarize_traffic(report: &DryRunReport) -> Option<String> {
     let traffic = report.phases.first()?.traffic.as_ref()?;
     let change = report.diff.as_ref().and_then(|diff| diff.traffic.as_ref());
@@ -59,6 +59,13 @@ pub(super) fn summarize_traffic(report: &DryRunReport) -> Option<String> {
             " The capacity of {} with traffic is unknown.",
             format_count(traffic.unknown_capacity_count, "link")
         );
+    }
+    let drops = report.phases.iter().enumerate();
+    let drops = drops.filter_map(|(index, phase)| Some((index, phase.traffic.as_ref()?.dropped_mbps)));
+    if let Some((index, dropped)) = drops.reduce(|worst, next| if next.1 > worst.1 { next } else { worst })
+        && index > 0
+    {
+        line += &format!(" In phase {index}, {} is dropped.", format_rate(dropped));
     }
     Some(line)
 }

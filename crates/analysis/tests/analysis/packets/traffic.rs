@@ -152,6 +152,17 @@ fn overload_is_refused_with_its_demands_and_rule() {
 }
 
 #[test]
+fn summary_names_the_phase_that_drops_the_most_traffic() {
+    let (network, policy) = (create_network("a,c,1,1000\na,b,1,1000"), create_policy("delay, hops", ""));
+    for (events, is_dropped) in [("link-down a c", true), ("link-down a b", false)] {
+        let report = run_dry_run(&network, &create_dry_run(&policy, None, events, ""), 2);
+        let text = render_dry_run(&report, Format::Text);
+        assert_eq!(text.contains("In phase 1, 905 Mb/s is dropped."), is_dropped, "{text}");
+        assert_eq!(text.contains("In phase"), is_dropped, "{text}");
+    }
+}
+
+#[test]
 fn change_cannot_remove_what_the_test_for_overload_needs() {
     let (base, policy) = (create_network("a,c,1,1000"), create_policy("delay, hops", ""));
     let replace_demands = |demands| NetworkFiles { demands, ..base.to_files() }.parse().unwrap();
