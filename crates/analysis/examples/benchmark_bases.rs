@@ -50,7 +50,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (warm_up, audit) = (Task::WarmUp { assertions: assertions.clone() }, assertions.clone());
         run_task("warm-up", state, policy, warm_up.clone(), (&share, Retention::Shared))?;
         run_task("warm-up of copies", state, policy, warm_up, (&all, Retention::Exclusive))?;
-        run_task("recheck", state, policy, Task::Recheck { is_complete: false }, (&share, Retention::Shared))?;
+        for (label, scope) in
+            [("recheck of changes", RecheckScope::Changed), ("rotating recheck", RecheckScope::Rotating)]
+        {
+            run_task(label, state, policy, Task::Recheck(scope), (&share, Retention::Shared))?;
+        }
         run_task("audit", state, policy, Task::Audit { version: 1, assertions: audit }, (&share, Retention::Shared))
     };
 

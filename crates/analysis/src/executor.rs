@@ -11,8 +11,8 @@ use crate::recheck::Rechecker;
 use crate::slice::{InventoryLayout, SliceLayout, list_base_destinations};
 use crate::sweep::{FailureScope, LoadCache, SweepOutput, split_sweep_slice, sweep_slice};
 use crate::{
-    Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, ModelCache, Retention, Slice, SliceSet, SweepQuery, Task,
-    compare_simulations,
+    Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, ModelCache, RecheckScope, Retention, Slice, SliceSet,
+    SweepQuery, Task, compare_simulations,
 };
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -120,9 +120,7 @@ impl Executor {
                 let run = DryRun { model, version: 0, base, events, assertions, overrides, progress, on_phase: &drop };
                 self.run_dry_run(&run, None, (slices, retention)).map(|_| TaskOutput::Empty)?
             }
-            &Task::Recheck { is_complete } => {
-                TaskOutput::Recheck(self.recheck_slices(&model, (slices, is_complete), progress)?)
-            }
+            &Task::Recheck(scope) => TaskOutput::Recheck(self.recheck_slices(&model, (slices, scope), progress)?),
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
             Task::Sweep { query, base, assertions } => {
                 let slice = slices.iter().exactly_one().map_err(|_| {
@@ -210,13 +208,14 @@ impl Executor {
     fn recheck_slices(
         &self,
         model: &Model,
-        (slices, is_complete): (&SliceSet, bool),
+        (slices, scope): (&SliceSet, RecheckScope),
         progress: &Progress,
     ) -> Result<u64> {
         let base = self.load_base(model, slices, progress)?.simulation;
-        let part = if is_complete { Slice::WHOLE } else { self.rechecker.get_next_part() };
-        let part = self.inventory_layout.list_destinations(model.network(), &part.into());
-        let mismatch = self.rechecker.recheck_base(&base, &self.bases.list_simulations(model), &part, progress)?;
+        let part = self.rechecker.select_part(scope);
+        let part = part.map(|part| self.inventory_layout.list_destinations(model.network(), &part.into()));
+        let mismatch =
+            self.rechecker.recheck_base(&base, &self.bases.list_simulations(model), part.as_deref(), progress)?;
         let Some(mismatch) = mismatch else { return Ok(base.totals().digest) };
         self.bases.clear();
         self.swept_loads.clear();

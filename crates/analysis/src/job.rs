@@ -6,8 +6,8 @@ use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
 use crate::sweep::{SweepOutput, count_sweep_slices, merge_option};
 use crate::{
-    Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, Slice, SliceTimings, SweepQuery,
-    SweepReport,
+    Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, RecheckScope, Slice, SliceTimings,
+    SweepQuery, SweepReport,
 };
 use metaroute_network::{EventScript, Network};
 use metaroute_policy::{Sources, Timings};
@@ -54,16 +54,16 @@ pub enum Task {
     Audit { version: u64, assertions: Assertions },
     /// Caches all that a dry run needs of the policy as its base.
     WarmUp { assertions: Assertions },
-    /// Converges some classes from empty tables, or all if `is_complete`. Fails, and discards the executor's caches, if a
+    /// Converges some classes from empty tables. Fails, and discards the executor's caches, if a
     /// cached base differs.
-    Recheck { is_complete: bool },
+    Recheck(RecheckScope),
 }
 
 impl Job {
     /// Divides the job. A dry run has one slice for each worker that it uses; a sweep or a full diff has many short ones.
     pub fn plan_slices(&self, network: &Network, worker_count: u32) -> Vec<Slice> {
         let count = match &self.task {
-            Task::DryRun { .. } | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck { .. } => {
+            Task::DryRun { .. } | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck(_) => {
                 let replica_count = (worker_count / MIN_WORKERS_PER_REPLICA).max(1);
                 let max_count = (network.destination_count() / MIN_SLICE_DESTINATIONS).max(8);
                 max_count.min((worker_count / replica_count) as usize)
@@ -83,7 +83,7 @@ impl Job {
         std::iter::once(&mut self.policy).chain(match &mut self.task {
             Task::DryRun { base, .. } | Task::Sweep { base, .. } => base.as_mut(),
             Task::FullDiff { base, .. } => Some(base),
-            Task::Explain(_) | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck { .. } => None,
+            Task::Explain(_) | Task::Audit { .. } | Task::WarmUp { .. } | Task::Recheck(_) => None,
         })
     }
 }

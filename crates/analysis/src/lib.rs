@@ -46,7 +46,7 @@ pub use metaroute_engine::Progress;
 pub use metaroute_report::*;
 pub use metaroute_selector::{PrefixItem, list_destinations_within};
 pub use model_cache::ModelCache;
-pub use recheck::RECHECK_PART_COUNT;
+pub use recheck::{RECHECK_PART_COUNT, RecheckScope};
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;
 pub use slice::{Slice, SliceSet, list_base_destinations};

@@ -7,13 +7,25 @@ use itertools::Itertools;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
 use metaroute_policy::{ir::CompiledPolicy, poll_cancellation};
+use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// This many consecutive rechecks cover every cached route.
+/// This many rechecks of [`RecheckScope::Rotating`] cover every cached route.
 pub const RECHECK_PART_COUNT: u32 = 8;
 /// The reference evaluator visits every rule at each hop, so it checks only a sample, on a worker that has compiled the sources.
 const SAMPLE_DESTINATION_COUNT: usize = 16;
 const SAMPLE_ROUTER_COUNT: usize = 32;
+
+/// The classes that a recheck converges from empty tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecheckScope {
+    /// Those whose routes have changed since the last recheck, with the model of the base. It costs what the edits cost.
+    Changed,
+    /// Those and the next part of all, with a model that is derived from no other.
+    Rotating,
+    /// All, with such a model.
+    Complete,
+}
 
 /// Rechecks the tables that have changed, and in rotation those that a change may have missed.
 #[derive(Default)]
@@ -27,17 +39,24 @@ struct History {
 }
 
 impl Rechecker {
-    pub(crate) fn get_next_part(&self) -> Slice {
-        Slice { index: self.lock_history().next_part_index, count: RECHECK_PART_COUNT }
+    /// Returns the destinations that `scope` covers besides the changed ones.
+    pub(crate) fn select_part(&self, scope: RecheckScope) -> Option<Slice> {
+        match scope {
+            RecheckScope::Changed => None,
+            RecheckScope::Rotating => {
+                Some(Slice { index: self.lock_history().next_part_index, count: RECHECK_PART_COUNT })
+            }
+            RecheckScope::Complete => Some(Slice::WHOLE),
+        }
     }
 
-    /// Describes the first wrong route of `cached`, which includes `base`. It checks the destinations of `part`, and those
-    /// whose table in `base` has changed since the last call.
+    /// Describes the first wrong route of `cached`, which includes `base`. It checks the destinations whose table in `base`
+    /// has changed since the last call. With a `part`, it checks those too, and all with a new model.
     pub(crate) fn recheck_base(
         &self,
         base: &Simulation,
         cached: &[Simulation],
-        part: &[DestinationId],
+        part: Option<&[DestinationId]>,
         progress: &Progress,
     ) -> Result<Option<String>> {
         let history = self.lock_history().clone();
@@ -46,21 +65,26 @@ impl Rechecker {
             old_table.zip(base.find_table(destination)).is_none_or(|(old, new)| !Arc::ptr_eq(old, new))
         };
         let changed = base.classes().iter().flatten().copied().filter(is_changed);
-        let rotating = part.iter().copied().filter(|&id| cached.iter().any(|cached| cached.get_class(id).is_some()));
+        let rotating = part
+            .into_iter()
+            .flatten()
+            .copied()
+            .filter(|&id| cached.iter().any(|cached| cached.get_class(id).is_some()));
         let destinations = changed.chain(rotating).sorted_unstable().dedup().collect_vec();
-        let mismatch = match select_policy(base) {
+        let mismatch = match part.map(|_| select_policy(base)) {
+            None => find_mismatch(&Simulation::converge(base.model().clone(), &destinations, progress), cached),
             // The model of `base` may have been derived from another.
-            Some(policy) => {
+            Some(Some(policy)) => {
                 let model = build_model(policy, base.model().network())?;
                 find_mismatch(&Simulation::converge(model, &destinations, progress), cached)
             }
-            None => {
+            Some(None) => {
                 metaroute_policy::memo::clear_cache();
                 Some("the compiled policy differs from a compilation with an empty cache".to_owned())
             }
         };
         poll_cancellation();
-        let next_part_index = (history.next_part_index + 1) % RECHECK_PART_COUNT;
+        let next_part_index = (history.next_part_index + u32::from(part.is_some())) % RECHECK_PART_COUNT;
         *self.lock_history() = History { next_part_index, base: mismatch.is_none().then(|| base.clone()) };
         Ok(mismatch)
     }

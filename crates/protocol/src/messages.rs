@@ -230,7 +230,7 @@ pub enum JobPriority {
 pub struct JobRequest {
     pub id: JobId,
     pub priority: JobPriority,
-    /// Whether the job gets only otherwise idle cores. No verdict may wait for a part of its result.
+    /// Whether the job gets only otherwise idle cores. No other job may wait for a part of its result.
     pub is_idle: bool,
     pub network: NetworkReference,
     /// The network to compare with, if it is not `network`.

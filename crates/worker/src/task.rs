@@ -22,12 +22,15 @@ pub struct WorkerTask {
 pub enum Pool {
     Read,
     Job,
+    /// The optional repetition of another worker's slices.
+    Repetition,
     Background,
 }
 
-impl From<JobPriority> for Pool {
-    fn from(priority: JobPriority) -> Self {
-        match priority {
+impl From<&JobRequest> for Pool {
+    fn from(request: &JobRequest) -> Self {
+        match request.priority {
+            JobPriority::Verdict if request.is_idle => Self::Repetition,
             JobPriority::Read => Self::Read,
             JobPriority::Verdict | JobPriority::Sweep => Self::Job,
             JobPriority::Background => Self::Background,

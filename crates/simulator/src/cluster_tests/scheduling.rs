@@ -22,14 +22,18 @@ fn start_idle_cluster() -> Cluster {
     start_cluster(4)
 }
 
+fn fetch_intent(cluster: &mut Cluster) -> Response {
+    let (sender, responses) = std::sync::mpsc::channel();
+    cluster.start_client(|| Request::GetIntent, move |_, response| sender.send(response).unwrap());
+    cluster.run_for(Duration::from_millis(200));
+    responses.try_recv().unwrap().unwrap()
+}
+
 /// Runs `count` dry runs of different authors at once, checks their routes, and returns the timings of the slowest.
 fn run_dry_runs(cluster: &mut Cluster, count: usize) -> SliceTimings {
     let expected_digest = cluster.leader.history.verdicts[0].1.report.phases[0].forwarding_digest.clone();
     cluster.leader.sent_jobs.clear();
-    let (sender, responses) = std::sync::mpsc::channel();
-    cluster.start_client(|| Request::GetIntent, move |_, response| sender.send(response).unwrap());
-    cluster.wait_for_clients();
-    let Ok(Ok(Response::Intent(intent, _))) = responses.recv() else { panic!("expected the intent") };
+    let Response::Intent(intent, _) = fetch_intent(cluster) else { panic!("expected the intent") };
     let (events, assertions) = Default::default();
     let plan = intent.plan_dry_run(intent.policy.clone(), events, assertions, &Default::default(), None);
     let timings = Rc::new(RefCell::new(Vec::new()));
@@ -110,10 +114,26 @@ fn a_very_slow_worker_delays_no_burst_and_gets_no_slices_for_two_minutes() {
 fn a_slower_worker_gets_fewer_slices() {
     let mut cluster = start_cluster(8);
     cluster.slowdowns.insert(3, 1.7);
-    let [first, .., last] = [(); 5].map(|()| run_dry_runs(&mut cluster, 1));
+    let [first, .., last] = [(); 7].map(|()| run_dry_runs(&mut cluster, 1));
     assert_eq!(first.last_worker, "worker-3");
     assert!(first.half_seconds < 0.11 && first.all_seconds > 0.16 && last.all_seconds < 0.13, "{first:?} {last:?}");
     assert!(count_sent_slices(&cluster).contains(&(3, 5)), "{:?}", count_sent_slices(&cluster));
+}
+
+#[test]
+fn an_optional_repetition_delays_no_other_verdict() {
+    let mut cluster = start_idle_cluster();
+    cluster.stalled_workers.insert(2);
+    cluster.slice_milliseconds = 500;
+    let Response::Intent(intent, _) = fetch_intent(&mut cluster) else { panic!("expected the intent") };
+    let plan =
+        intent.plan_dry_run(intent.policy.clone(), Default::default(), Default::default(), &Default::default(), None);
+    cluster.start_client(move || Request::RunJob { author: "ada".to_owned(), plan: plan.clone().into() }, |_, _| ());
+    // The shares take 4 s, and the repetitions run from 5.1 s until at least 6.1 s.
+    cluster.run_for(Duration::from_millis(5_300));
+    assert!(cluster.started_jobs.iter().any(|(_, job)| job.priority == JobPriority::Verdict && job.is_idle));
+    cluster.slice_milliseconds = 10;
+    assert!(run_dry_runs(&mut cluster, 1).half_seconds < 0.11);
 }
 
 #[test]

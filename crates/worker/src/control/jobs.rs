@@ -39,7 +39,7 @@ impl QueuedJob {
     }
 
     fn get_pool(&self) -> Pool {
-        self.request.priority.into()
+        Pool::from(&self.request)
     }
 }
 

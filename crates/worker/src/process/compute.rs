@@ -22,6 +22,7 @@ const THREADS_PER_CORE: usize = 2;
 /// Beside routing, a job gets almost half of a core, so that churn cannot starve verdicts.
 const JOB_NICE_INCREMENT: i32 = 1;
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
+const REPETITION_NICE_INCREMENT: i32 = 10;
 const IDLE_NICE_INCREMENT: i32 = 19;
 /// For this long after its start, a verdict gets the cores of the tasks that it overtakes.
 const THROTTLE_DURATION: Duration = Duration::from_millis(250);
@@ -84,15 +85,19 @@ impl Compute {
     }
 
     pub(super) fn start_task(&mut self, id: TaskId, task: Box<WorkerTask>) {
-        let pool = task.request.priority.into();
-        if task.request.priority == JobPriority::Verdict {
+        let pool = Pool::from(&task.request);
+        if task.request.priority == JobPriority::Verdict && pool == Pool::Job {
             self.newest_verdict = Some(id);
             self.throttle_tasks(THROTTLE_DURATION);
         }
         let slices = &task.request.slices;
         let job_thread_count =
             self.thread_count.max(self.max_thread_count * slices.indexes().len() / slices.total_count() as usize);
-        let key = (pool, if pool == Pool::Job { job_thread_count } else { 1 }, task.request.is_idle);
+        let key = (
+            pool,
+            if matches!(pool, Pool::Job | Pool::Repetition) { job_thread_count } else { 1 },
+            task.request.is_idle,
+        );
         let threads = self.idle_threads.remove(&key).unwrap_or_else(|| Self::start_threads(key));
         // Their last task may have ended while it was throttled.
         threads.cancellation.throttle_for(Duration::ZERO);
@@ -141,6 +146,7 @@ impl Compute {
         let (name, nice_increment) = match pool {
             Pool::Read => ("read", 0),
             Pool::Job => ("job", JOB_NICE_INCREMENT),
+            Pool::Repetition => ("repetition", REPETITION_NICE_INCREMENT),
             Pool::Background if is_idle => ("idle", IDLE_NICE_INCREMENT),
             Pool::Background => ("background", BACKGROUND_NICE_INCREMENT),
         };
@@ -149,7 +155,7 @@ impl Compute {
         let builder = configure_pool(name, thread_count).start_handler(move |_| {
             flag.set_current();
             set_panic_caught(true);
-            if pool == Pool::Background {
+            if matches!(pool, Pool::Background | Pool::Repetition) {
                 metaroute_analysis::mark_background_thread();
             }
             lower_thread_priority(nice_increment);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_analysis::{JobOutput, RECHECK_PART_COUNT, Retention, SliceSet, Task};
+use metaroute_analysis::{JobOutput, RECHECK_PART_COUNT, RecheckScope, Retention, SliceSet, Task};
 use metaroute_protocol::{Bytes, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, WorkerId};
 
 use super::recheck::{Recheck, StateKey};
@@ -16,7 +16,7 @@ use crate::leader::{Intent, JobPlan, Output};
 const ROUND_DELAY: Duration = Duration::from_secs(1);
 /// The longest time for which rollouts can keep a round from finishing.
 const MAX_DEFERRAL: Duration = Duration::from_secs(60);
-/// The time between two rechecks of a worker, until they have covered all of its routes.
+/// The time between two rotating rechecks of a worker, until they have covered all of its routes.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// If each responsive worker would have more shares than this, the others are expected back, and no bases are moved.
 const MAX_SHARES_PER_WORKER: usize = 3;
@@ -24,8 +24,8 @@ const MAX_SHARES_PER_WORKER: usize = 3;
 /// The jobs for one intent.
 struct Plans {
     warm_up: JobPlan,
-    recheck: JobPlan,
-    complete_recheck: JobPlan,
+    /// By [`RecheckScope`].
+    rechecks: [JobPlan; 3],
 }
 
 #[derive(Clone, PartialEq)]
@@ -48,7 +48,7 @@ struct Round {
 enum Stage {
     WarmUp,
     WarmUpCopies,
-    Recheck,
+    Recheck(RecheckScope),
     Done,
 }
 
@@ -59,9 +59,10 @@ struct WorkerProgress {
     stage: Stage,
     /// The job of `stage`.
     job: Option<JobId>,
-    /// The version and the time of the last recheck.
-    last_recheck: Option<(u64, Duration)>,
-    /// The number of rechecks until they have covered the routes of `plans`.
+    /// The version of the last recheck, and the time of the last rotating one.
+    rechecked_version: Option<u64>,
+    rotation_time: Option<Duration>,
+    /// The number of rotating rechecks until they have covered the routes of `plans`.
     remaining_recheck_count: u32,
 }
 
@@ -82,7 +83,7 @@ impl BackgroundJobs {
     /// Lists the plans whose blobs a worker may still fetch.
     pub(super) fn list_plans(&self) -> impl Iterator<Item = &JobPlan> {
         let plans = self.workers.values().filter(|progress| progress.job.is_some()).map(|progress| &*progress.plans);
-        plans.flat_map(|plans| [&plans.warm_up, &plans.recheck, &plans.complete_recheck])
+        plans.flat_map(|plans| plans.rechecks.iter().chain([&plans.warm_up]))
     }
 
     pub(super) fn has_round(&self) -> bool {
@@ -116,7 +117,7 @@ impl BackgroundJobs {
             let progress = self.workers.entry(worker).or_insert_with(|| WorkerProgress::new(&round.plans, slices));
             if progress.job.is_none() {
                 progress.select_stage(now, (&round.plans, slices), &self.recheck);
-                if let Some((plan, is_idle, work)) = progress.select_job(self.recheck.mismatch.is_some()) {
+                if let Some((plan, is_idle, work)) = progress.select_job() {
                     *last_id += 1;
                     outputs.push(plan.create_request(worker, *last_id, (JobPriority::Background, is_idle), work));
                     progress.job = Some(*last_id);
@@ -185,7 +186,7 @@ impl BackgroundJobs {
             // The job is repeated as lost.
             return true;
         }
-        if progress.stage == Stage::Recheck {
+        if let Stage::Recheck(scope) = progress.stage {
             let key @ (version, _) = progress.plans.get_key();
             self.mismatches.remove(&worker);
             if let Err(error) = result {
@@ -197,8 +198,11 @@ impl BackgroundJobs {
             }
             let read_digest = |bytes: &Bytes| postcard::from_bytes::<JobOutput>(bytes).ok()?.get_recheck_digest();
             self.recheck.record_share(now, key, &progress.slices.usual, result.as_ref().ok().and_then(read_digest));
-            progress.last_recheck = Some((version, now));
-            progress.remaining_recheck_count = progress.remaining_recheck_count.saturating_sub(1);
+            progress.rechecked_version = Some(version);
+            if scope != RecheckScope::Changed {
+                progress.rotation_time = Some(now);
+                progress.remaining_recheck_count = progress.remaining_recheck_count.saturating_sub(1);
+            }
         }
         let has_copies = progress.stage == Stage::WarmUp && progress.slices.all != progress.slices.usual;
         (progress.job, progress.stage) = (None, if has_copies { Stage::WarmUpCopies } else { Stage::Done });
@@ -214,13 +218,14 @@ impl Plans {
         let plan_task = |task| intent.plan_job(intent.policy.clone(), task);
         Self {
             warm_up: plan_task(Task::WarmUp { assertions: intent.parse_assertions(None).unwrap_or_default() }),
-            recheck: plan_task(Task::Recheck { is_complete: false }),
-            complete_recheck: plan_task(Task::Recheck { is_complete: true }),
+            rechecks: [RecheckScope::Changed, RecheckScope::Rotating, RecheckScope::Complete]
+                .map(Task::Recheck)
+                .map(plan_task),
         }
     }
 
     fn get_key(&self) -> StateKey {
-        (self.recheck.intent.version, self.recheck.intent.epoch)
+        (self.warm_up.intent.version, self.warm_up.intent.epoch)
     }
 
     fn is_for(&self, intent: &Intent) -> bool {
@@ -236,7 +241,8 @@ impl WorkerProgress {
             slices: slices.clone(),
             stage: Stage::WarmUp,
             job: None,
-            last_recheck: None,
+            rechecked_version: None,
+            rotation_time: None,
             remaining_recheck_count: RECHECK_PART_COUNT,
         }
     }
@@ -245,28 +251,36 @@ impl WorkerProgress {
     fn select_stage(&mut self, now: Duration, (plans, slices): (&Arc<Plans>, &CachedSlices), recheck: &Recheck) {
         let ((version, _), has_same_plans) = (self.plans.get_key(), Arc::ptr_eq(&self.plans, plans));
         let (is_replaced, is_current) = (version != plans.get_key().0, has_same_plans && self.slices == *slices);
-        let is_due = |(rechecked_version, time)| {
-            rechecked_version != version || (self.remaining_recheck_count > 0 && now >= time + RECHECK_INTERVAL)
-        };
-        if self.stage == Stage::Done
-            && !is_replaced
-            && (self.last_recheck.is_none_or(is_due) || (is_current && recheck.needs_share(now, &slices.usual)))
-        {
-            self.stage = Stage::Recheck;
+        let is_rotation_due =
+            self.remaining_recheck_count > 0 && self.rotation_time.is_none_or(|time| now >= time + RECHECK_INTERVAL);
+        let is_due = is_rotation_due
+            || self.rechecked_version != Some(version)
+            || (is_current && recheck.needs_share(now, &slices.usual));
+        if self.stage == Stage::Done && !is_replaced && is_due {
+            self.stage = Stage::Recheck(match (&recheck.mismatch, is_rotation_due) {
+                (Some(_), _) => RecheckScope::Complete,
+                (None, true) => RecheckScope::Rotating,
+                (None, false) => RecheckScope::Changed,
+            });
         } else if is_replaced || (self.stage == Stage::Done && !is_current) {
             let remaining_recheck_count =
                 if has_same_plans { self.remaining_recheck_count } else { RECHECK_PART_COUNT };
-            *self = Self { last_recheck: self.last_recheck, remaining_recheck_count, ..Self::new(plans, slices) };
+            *self = Self {
+                rechecked_version: self.rechecked_version,
+                rotation_time: self.rotation_time,
+                remaining_recheck_count,
+                ..Self::new(plans, slices)
+            };
         }
     }
 
     /// Returns the job of the current stage, whether it gets only idle cores, and its slices.
-    fn select_job(&self, has_mismatch: bool) -> Option<(&JobPlan, bool, (SliceSet, Retention))> {
-        let (Plans { warm_up, recheck, complete_recheck }, CachedSlices { usual, all }) = (&*self.plans, &self.slices);
+    fn select_job(&self) -> Option<(&JobPlan, bool, (SliceSet, Retention))> {
+        let (Plans { warm_up, rechecks }, CachedSlices { usual, all }) = (&*self.plans, &self.slices);
         let (plan, slices) = match self.stage {
             Stage::WarmUp => (warm_up, usual),
             Stage::WarmUpCopies => (warm_up, all),
-            Stage::Recheck => (if has_mismatch { complete_recheck } else { recheck }, usual),
+            Stage::Recheck(scope) => (&rechecks[scope as usize], usual),
             Stage::Done => return None,
         };
         let retention = if slices == all { Retention::Exclusive } else { Retention::Shared };

@@ -161,10 +161,15 @@ impl ScheduledJob {
         part == WHOLE && matches!(self.owner, Owner::Rollout(_))
     }
 
-    pub(super) fn create_request(&self, worker: WorkerId, id: JobId, TaskKey { share, part, .. }: TaskKey) -> Output {
+    pub(super) fn create_request(
+        &self,
+        worker: WorkerId,
+        id: JobId,
+        (TaskKey { share, part, .. }, is_optional): (TaskKey, bool),
+    ) -> Output {
         let retention = if self.is_chained(part) { Retention::Proposal } else { Retention::Shared };
         let slices = self.shares[share].parts[part].slices.clone();
-        self.plan.create_request(worker, id, (self.rank.priority, false), (slices, retention))
+        self.plan.create_request(worker, id, (self.rank.priority, is_optional), (slices, retention))
     }
 
     pub(super) fn mark_long(&mut self, key: TaskKey) {
@@ -172,7 +177,12 @@ impl ScheduledJob {
     }
 
     /// Divides a new dry run, and repeats late shares. Returns when that is next due if nothing else happens.
-    pub(super) fn assign_shares(&mut self, now: Duration, workers: &mut Workers) -> Duration {
+    pub(super) fn assign_shares(
+        &mut self,
+        now: Duration,
+        workers: &mut Workers,
+        outputs: &mut Vec<Output>,
+    ) -> Duration {
         if self.is_dry_run() && self.shares.is_empty() {
             self.worker_count = workers.responsive().len();
             let assigned = self.create_map(workers).assign_slices(Worker::get_load);
@@ -190,7 +200,7 @@ impl ScheduledJob {
                     false => next_time = next_time.min(time),
                 }
             }
-            self.repeat_share(index, urgency, workers);
+            self.repeat_share(index, urgency, workers, outputs);
         }
         next_time
     }
@@ -221,7 +231,7 @@ impl ScheduledJob {
     }
 
     /// Gives the parts of share `index` to as many workers as `urgency` requires.
-    fn repeat_share(&mut self, index: usize, urgency: Urgency, workers: &mut Workers) {
+    fn repeat_share(&mut self, index: usize, urgency: Urgency, workers: &mut Workers, outputs: &mut Vec<Output>) {
         let previous = self.shares[index].urgency;
         let urgency = urgency.max(previous);
         self.shares[index].urgency = urgency;
@@ -236,7 +246,10 @@ impl ScheduledJob {
             let Part { slices, workers: ids, result: None } = &parts[part_index] else { continue };
             if previous == Urgency::Late && urgency > previous {
                 let key = TaskKey { rank: self.rank, share: index, part: part_index };
-                ids.iter().for_each(|&id| _ = workers.update_queue(id).map(|queue| queue.require_task(key)));
+                outputs.extend(ids.iter().filter_map(|&worker| {
+                    let id = workers.update_queue(worker)?.require_task(key)?;
+                    Some(Output::Worker(worker, ControllerMessage::CancelJob(id)))
+                }));
             }
             let required_count = if urgency == Urgency::Stalled { 2 } else { 1 };
             if ids.iter().filter(|&&id| workers.is_responsive(id)).count() < required_count

@@ -245,7 +245,8 @@ impl Scheduler {
     pub(super) fn poll_outputs(&mut self, now: Duration) -> Vec<Output> {
         if now >= self.poll_timeout() || self.checked_revision != self.workers.revision() {
             self.checked_revision = self.workers.revision();
-            self.next_check_time = self.jobs.values_mut().map(|job| job.assign_shares(now, &mut self.workers)).min();
+            self.next_check_time =
+                self.jobs.values_mut().map(|job| job.assign_shares(now, &mut self.workers, &mut self.outputs)).min();
         }
         let candidates = self.workers.candidates.iter().filter_map(|&id| self.workers.get(id));
         let candidates = candidates.filter(|worker| worker.is_responsive);
@@ -262,8 +263,8 @@ impl Scheduler {
     /// Sends `worker` one task, if it has a free slot for any.
     fn start_task(&mut self, now: Duration, worker: WorkerId) -> Option<()> {
         let (id, queue) = (self.next_number + 1, &mut self.workers.get_mut(worker)?.queue);
-        let key = match queue.poll_task(now, id) {
-            Some(key) => key,
+        let task @ (key, _) = match queue.poll_task(now, id) {
+            Some(task) => task,
             None => {
                 let mut jobs = self.jobs.iter_mut().filter(|(_, job)| job.has_unassigned_slices());
                 let (_, job) = jobs.find(|(rank, job)| queue.has_free_slot(rank.priority, &job.author))?;
@@ -272,7 +273,7 @@ impl Scheduler {
             }
         };
         self.next_number = id;
-        self.outputs.push(self.jobs[&key.rank].create_request(worker, id, key));
+        self.outputs.push(self.jobs[&key.rank].create_request(worker, id, task));
         Some(())
     }
 }
@@ -301,7 +302,7 @@ impl JobPlan {
 
 fn get_priority(plan: &JobPlan) -> JobPriority {
     match plan.job.task {
-        Task::WarmUp { .. } | Task::Recheck { .. } => JobPriority::Background,
+        Task::WarmUp { .. } | Task::Recheck(_) => JobPriority::Background,
         Task::Explain(_) => JobPriority::Read,
         Task::DryRun { .. } | Task::Audit { .. } => JobPriority::Verdict,
         Task::Sweep { .. } | Task::FullDiff { .. } => JobPriority::Sweep,

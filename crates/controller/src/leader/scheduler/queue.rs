@@ -29,7 +29,7 @@ pub(super) struct Task {
     pub(super) author: Arc<str>,
     /// Whether the routes of the task are the base of the next such task, which therefore waits for it.
     pub(super) is_chained: bool,
-    /// Whether the task repeats another and starts only on an idle worker.
+    /// Whether the task repeats another, starts only on an idle worker, and then delays no other task.
     pub(super) is_optional: bool,
 }
 
@@ -62,12 +62,16 @@ impl TaskQueue {
         self.waiting.insert(task.key, task);
     }
 
-    pub(super) fn require_task(&mut self, key: TaskKey) {
+    /// Makes the task of `key` wait for a slot. Returns its identifier if it was sent as an optional one, which would starve.
+    pub(super) fn require_task(&mut self, key: TaskKey) -> Option<JobId> {
+        let id = self.sent.iter().find(|(_, sent)| sent.task.key == key && sent.task.is_optional).map(|(&id, _)| id);
+        self.requeue_tasks(|other| Some(other) == id);
         self.waiting.entry(key).and_modify(|task| task.is_optional = false);
+        id
     }
 
-    /// Returns the first task that can start, which is then sent as `id`.
-    pub(super) fn poll_task(&mut self, now: Duration, id: JobId) -> Option<TaskKey> {
+    /// Returns the first task that can start, which is then sent as `id`, and whether it is optional.
+    pub(super) fn poll_task(&mut self, now: Duration, id: JobId) -> Option<(TaskKey, bool)> {
         let tasks = self.waiting.values().chain(self.sent.values().map(|sent| &sent.task));
         let first_chained = tasks.filter(|task| task.is_chained).map(|task| task.key.rank.number).min();
         let required = self.waiting.values().find(|task| {
@@ -75,13 +79,14 @@ impl TaskQueue {
                 && (!task.is_chained || first_chained == Some(task.key.rank.number))
                 && self.has_free_slot(task.key.rank.priority, &task.author)
         });
-        let key = required.or(self.waiting.values().next().filter(|_| self.sent.is_empty()))?.key;
-        self.sent.insert(id, SentTask { task: self.waiting.remove(&key)?, time: now, is_long: false });
-        Some(key)
+        let &Task { key, is_optional, .. } =
+            required.or(self.waiting.values().next().filter(|_| self.sent.is_empty()))?;
+        self.sent.insert(id, SentTask { task: self.waiting.remove(&key)?, time: now, is_long: is_optional });
+        Some((key, is_optional))
     }
 
     pub(super) fn has_free_slot(&self, priority: JobPriority, author: &Arc<str>) -> bool {
-        let held = self.sent.values().filter(|sent| sent.task.key.rank.priority == priority);
+        let held = self.sent.values().filter(|sent| sent.task.key.rank.priority == priority && !sent.task.is_optional);
         let own = held.clone().filter(|sent| sent.task.author == *author);
         let slot_count = if priority == JobPriority::Verdict { VERDICT_SLOT_COUNT } else { SLOT_COUNT };
         held.filter(|sent| !sent.is_long).count() < slot_count

@@ -5,7 +5,7 @@
 //! map depends only on the members and on which of them respond, so a new leader finds the cached bases.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use metaroute_analysis::SliceSet;
@@ -66,16 +66,20 @@ impl<'a> SliceMap<'a> {
     /// Divides all slices. A share goes to the owner with the least load, and what exceeds its quota to second copies.
     /// The result is empty if no worker responds.
     pub(super) fn assign_slices(self, get_load: impl Fn(&Worker) -> usize) -> BTreeMap<WorkerId, SliceSet> {
-        let mut assigned = Vec::new();
+        let (mut assigned, mut recipients) = (Vec::new(), BTreeSet::new());
         for share in 0..self.share_count {
             let owner = (self.list_owners(share))
                 .min_by_key(|worker| (worker.get_quota() == 0, get_load(worker), Reverse(worker.get_quota())));
             let quota = owner.map_or(0, Worker::get_quota);
             let mut excess = if self.list_owners(share).count() > 1 { 0 } else { SLICES_PER_SHARE - quota };
             for slice in self.list_slices(share) {
-                let min_quota = if quota == 0 { 1 } else { SLICES_PER_SHARE };
-                let find_recipient = || self.list_holders(slice).find(|worker| worker.get_quota() >= min_quota);
-                let recipient = (excess > 0).then(find_recipient).flatten();
+                // With several slices of slightly slower workers, a recipient would be the last instead.
+                let can_receive = |worker: &&Worker| match quota {
+                    0 => worker.get_quota() > 0,
+                    _ => worker.get_quota() == SLICES_PER_SHARE && !recipients.contains(&worker.id),
+                };
+                let recipient = (excess > 0).then(|| self.list_holders(slice).find(can_receive)).flatten();
+                recipients.extend(recipient.map(|worker| worker.id));
                 excess -= u32::from(recipient.is_some());
                 let worker = recipient.or(owner).or_else(|| self.list_candidates(slice).next());
                 assigned.extend(worker.map(|worker| (worker.id, slice)));
