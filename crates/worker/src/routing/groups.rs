@@ -23,6 +23,8 @@ use super::peer_sessions::PeerSessions;
 const MAX_OPEN_GROUP_COUNT: usize = 4;
 /// The number of blocks that each thread advances in a turn.
 const BLOCKS_PER_TURN: usize = 4;
+/// Small groups of up to this many blocks in all run their sweeps in one turn, and so share their messages.
+const SHARED_BLOCK_COUNT: usize = 32;
 
 /// What has arrived for a group, which this worker may not have opened yet.
 #[derive(Default)]
@@ -114,9 +116,14 @@ impl Groups {
         }
         let mut ready: Vec<_> = self.groups.values_mut().filter(|group| group.has_work()).collect();
         ready.sort_by_key(|group| group.get_priority());
-        ready.truncate(rayon::current_num_threads());
-        let block_count =
-            BLOCKS_PER_TURN.div_ceil(sessions.sample_scale) * rayon::current_num_threads().div_ceil(ready.len().max(1));
+        let (thread_count, urgent_count) =
+            (rayon::current_num_threads(), ready.partition_point(|group| !group.is_closing()));
+        let shared_count = urgent_count.min(SHARED_BLOCK_COUNT / sessions.sample_scale / run.group_size());
+        ready.truncate(thread_count.max(shared_count));
+        let block_count = match shared_count {
+            0 | 1 => BLOCKS_PER_TURN.div_ceil(sessions.sample_scale) * thread_count.div_ceil(ready.len().max(1)),
+            _ => run.group_size(),
+        };
         ready.par_iter_mut().try_for_each(|group| group.run_blocks(run, block_count))?;
         let has_progress = !ready.is_empty();
         self.send_messages(header, sessions);
