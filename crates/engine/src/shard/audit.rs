@@ -101,15 +101,15 @@ impl Auditor {
     /// Audits what has changed in a quiescent block. Returns it at rest, with the checksums of its updated advertisements.
     pub(super) fn close_block(&mut self, context: &Context, open: &mut OpenBlock) -> (Arc<StoredBlock>, Checksums) {
         let (model, graph, previous) = (context.model(), &context.graph, open.imports.stored.clone());
-        let (mut findings, has_same_slots) = match &previous {
+        let (mut findings, changed_lanes) = match &previous {
             Some(previous) => audit_repair(context, open, previous),
-            None => (open.block.audit(model, graph), false),
+            None => (open.block.audit(model, graph), LaneMask::MAX),
         };
         audit_border(context, open, &mut findings);
         let on_invalid = |router, lanes| record_violations(&mut findings, router, lanes);
-        let base = previous.as_ref().filter(|_| has_same_slots && open.active_lanes == open.block.used_lanes());
+        let base = previous.as_ref().filter(|_| changed_lanes == 0 && open.active_lanes == open.block.used_lanes());
         let selections = (base.and_then(|base| self.merger.add_paths(context, open, base)))
-            .unwrap_or_else(|| self.merger.merge_paths(context, open, on_invalid));
+            .unwrap_or_else(|| self.merger.merge_paths(context, open, changed_lanes, on_invalid));
         let [imported, exported] =
             [&open.imports.advertised, &open.exports.advertised].map(|masks| SparseMasks::from_dense(masks));
         let is_unchanged = |old: &Arc<StoredBlock>| {
@@ -190,8 +190,8 @@ fn compute_checksums(
     checksums
 }
 
-/// Returns the findings of `previous`, updated by the audit of what differs from it, and whether no slot does.
-fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBlock>) -> (Vec<Findings>, bool) {
+/// Returns the findings of `previous`, updated by the audit of what differs from it, and the lanes in which a slot does.
+fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBlock>) -> (Vec<Findings>, LaneMask) {
     let outcome = open.block.audit_repair(context.model(), &context.graph, &open.candidates);
     let update_findings = |(lane, findings, patch, violations): (usize, &Findings, Vec<_>, _)| {
         let mut findings = Findings { violations, ..*findings };
@@ -201,8 +201,8 @@ fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBl
         }
         findings
     };
-    let has_same_slots = outcome.patches.iter().all(Vec::is_empty);
-    (izip!(0.., &previous.findings, outcome.patches, outcome.violations).map(update_findings).collect(), has_same_slots)
+    let changed_lanes = outcome.patches.iter().positions(|patch| !patch.is_empty()).map(|lane| 1 << lane).sum();
+    (izip!(0.., &previous.findings, outcome.patches, outcome.violations).map(update_findings).collect(), changed_lanes)
 }
 
 /// Among the resident routes, finds each export that is advertised but should not be or the reverse, and each advertised

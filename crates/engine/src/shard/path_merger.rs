@@ -56,7 +56,7 @@ impl PathMerger {
     }
 
     /// Returns the `stored` selections with the updated paths, unless one of those is invalid or disagrees with them. The hosted
-    /// routers must have their stored slots. Routers that are no longer on any path stay until the next `merge_paths`.
+    /// routers must have their stored slots. Routers that are no longer on any path stay until their lane is merged.
     pub(super) fn add_paths(
         &mut self,
         context: &Context,
@@ -77,23 +77,30 @@ impl PathMerger {
 
     /// Returns the selections of the block at rest. Calls `on_invalid` for each router at which a received path does not
     /// follow links to an origination, or disagrees with a hosted route or another path. A loop disagrees with itself.
+    /// A lane keeps its stored selections unless it has an update or is among the `changed_lanes` of the hosted routers.
     pub(super) fn merge_paths(
         &mut self,
         context: &Context,
         &OpenBlock { ref block, ref imports, active_lanes, .. }: &OpenBlock,
+        changed_lanes: LaneMask,
         mut on_invalid: impl FnMut(RouterId, LaneMask),
     ) -> SparseMasks {
         let (model, graph, border, mut slots) = (context.model(), &context.graph, context.border(), Vec::new());
+        let merged_lanes =
+            imports.updated.iter().fold(changed_lanes, |union, lanes| union | lanes) & block.used_lanes();
         for &router in &graph.format.routers {
-            block.list_slots((model, graph), graph.get_node(router), block.used_lanes(), &mut slots);
+            block.list_slots((model, graph), graph.get_node(router), merged_lanes, &mut slots);
             let hop = border.hops.get_hop(router);
             slots.drain(..).for_each(|(slot, lanes)| self.selections.add_lanes(hop.get_candidate(slot), lanes));
         }
         if let Some(stored) = &imports.stored {
+            stored
+                .selections
+                .for_each_mask(|candidate, lanes| self.selections.add_lanes(candidate, lanes & !merged_lanes));
             for (advertiser, advertised, updated) in
                 itertools::izip!(&border.imports, &imports.advertised, &imports.updated)
             {
-                self.remainders.queue.insert(advertiser.router, advertised & !updated & active_lanes);
+                self.remainders.queue.insert(advertiser.router, advertised & !updated & active_lanes & merged_lanes);
             }
             with_simd!(|_simd| self.retain_paths(stored, &mut on_invalid));
         }

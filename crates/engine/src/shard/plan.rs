@@ -117,7 +117,7 @@ impl ShardPlan {
     /// Returns the blocks that are no longer stable at this shard, or `None` if some block starts with no routes.
     pub fn find_workload(&self) -> Option<Workload> {
         let flags: Vec<_> =
-            self.bases.iter().map(|base| Some(!base.as_ref()?.seeds.is_empty())).collect::<Option<_>>()?;
+            self.bases.iter().map(|base| Some(base.as_ref()?.seeds.find_lanes() != 0)).collect::<Option<_>>()?;
         let pack_byte = |flags: &[bool]| (0..).zip(flags).map(|(bit, &flag)| u8::from(flag) << bit).sum();
         Some(Workload(flags.chunks(8).map(pack_byte).collect()))
     }

@@ -6,6 +6,7 @@ use super::stored_block::{StoredBlock, StoredLane};
 use crate::translation::Translation;
 use itertools::Itertools;
 use metaroute_network::DestinationId;
+use std::sync::Arc;
 
 /// Returns the route changes of all prefixes of block `index`. Without `protocol_counts`, each route switches once from
 /// `previous`. So do the routes of a prefix that has come from another class than the first prefix of its own.
@@ -16,6 +17,13 @@ pub(super) fn count_route_changes(
     protocol_counts: Option<&[u64]>,
 ) -> u64 {
     let (setup, hosted) = (&*context.setup, &context.graph.format.routers);
+    let has_same_routes = |old: &Checkpoint| {
+        Arc::ptr_eq(&old.setup.order, &setup.order)
+            && old.blocks[index].as_deref().is_some_and(|old| std::ptr::eq(old, routes))
+    };
+    if protocol_counts.unwrap_or_default().iter().all(|&count| count == 0) && previous.is_some_and(has_same_routes) {
+        return 0;
+    }
     let previous = previous.map(|old| (old, Translation::new(old.setup.model.network(), setup.model.network())));
     let find_old_position = |destination: DestinationId| {
         let (old, translation) = previous.as_ref()?;

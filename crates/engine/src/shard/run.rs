@@ -108,6 +108,11 @@ impl ShardRun {
         self.group_size = self.group_size.div_ceil(divisor);
     }
 
+    /// The most blocks in one group.
+    pub fn group_size(&self) -> usize {
+        self.group_size
+    }
+
     /// Equal on all connected shards.
     pub fn group_count(&self) -> usize {
         self.tasks.len().div_ceil(self.group_size)
@@ -136,7 +141,7 @@ impl ShardRun {
     pub(super) fn is_stable(&self, task: usize) -> bool {
         let Task::Continue(index) = self.tasks[task] else { return false };
         let Some(base) = &self.plan.bases[index] else { return false };
-        base.seeds.is_empty()
+        base.seeds.find_lanes() & !self.plan.strategy.get_restarted_lanes(index) == 0
             && base.was_connected == self.context().is_connected
             && !self.list_unsynchronized(index).contains(&true)
     }

@@ -179,8 +179,10 @@ fn is_narrow(difference: &Difference, class_count: usize, arc_count: usize) -> b
 }
 
 impl Seeds {
-    pub(super) fn is_empty(&self) -> bool {
-        self.reweighted.is_empty() && self.reselections.is_empty() && self.exports.is_empty()
+    /// Returns the lanes that are no longer stable.
+    pub(super) fn find_lanes(&self) -> LaneMask {
+        let routes = self.reweighted.iter().chain(&self.reselections).map(|seed| seed.1);
+        routes.chain(self.exports.iter().map(|seed| seed.1)).fold(0, |union, lanes| union | lanes)
     }
 
     fn add_change(

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 /// The cost of one class in a full block that starts from empty tables, on all shards together.
 const RESTART_COST: u32 = 4096;
 /// A repair costs this many times as much as a run from empty tables, at the routers that it changes.
-const REPAIR_FACTOR: u64 = 8;
+const REPAIR_FACTOR: u64 = 5;
 /// The routes that a returned arc improves are not known in advance. They are assumed to be at routers with this many arcs.
 const ARCS_PER_RETURNED_ARC: u64 = 32;
 /// The routers that select an opened arc are assumed to do so in one lane of this many.
