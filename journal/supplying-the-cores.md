@@ -54,6 +54,9 @@ been 33% above it. With machines within 15% of the median:
 The differences between the priorities are within the noise. Larger groups save messages, so there are now four of up to 96 MiB. The
 limit on the rate of messages stays, because the benchmark understates the small messages that it prevents.
 
+With few workers a group has only some blocks, and separate turns sent more messages than the lockstep had. Such groups now share a turn. For 8 workers
+and 6,000 routers that took the messages from 104,000 to 78,000, and the predicted time from 6.5 to 5.9 s.
+
 ## Less work for each advertisement
 
 A block has 18,300 advertisements of 22 lanes on average, in 6,500 sections. Customers attach to edge routers in any region, so each of the
@@ -67,3 +70,68 @@ A block has 18,300 advertisements of 22 lanes on average, in 6,500 sections. Cus
 | A prefix list that many rule lists read no longer activates them for each block, and a run from empty tables evaluates only hosted originations. | 15%; 3% |
 
 Together with the schedule, the predicted wall time fell from 31.2 to 17.7 s.
+
+A cheaper kernel then took it to 15.1 s. The busiest machine is a slow one that hosts a region: it routes for 9.5 s and spends 5.1 s on its
+sockets. A median machine needs 7.8 s for a region, and 6.6 s for customers. So with equal machines and this placement the limit is about 9 s.
+
+## Repairs
+
+The first backbone link of the target carries no selected route, yet its failure kept the two workers at its ends busy for 1.1 ms a block.
+
+| change | effect |
+|---|---|
+| Opening a block, as above; a failed link is assessed without opening the block; only remote originations on stored paths are evaluated. | Opening had been half of the cost. |
+| If no hosted router changes its slot, new paths are added to the stored ones. A conflict falls back to the full merge, which drops unused paths. | The merge had been 29% of the repair. |
+| A version with the same prefix lists shares the classes and the order of the blocks. Route changes are counted by class. | They had been 24% of all time in small changes. |
+| A worker plans before its peers have joined. | Not measured: the benchmark has no compilation to overlap. |
+
+Together, the predicted time for that link fell from 3.6 to 1.8 s. About 0.5 s of each is the graph of a view, which the benchmark multiplies.
+
+Two later changes have no separate measurement: only the lanes that have changed are merged again, and a block is not opened if all its changed classes restart.
+With them and a factor of 5 below, the return of a region's worker fell from 6.4 to 5.3 s. A customer's edit did not get measurably faster in a sample of one block in 64.
+
+The loss of a region's worker restarted nearly all classes, so the assumed cost of a repair was measured again. Seconds, with a run from empty tables
+in parentheses:
+
+| `REPAIR_FACTOR` | 136 workers | 12 workers with cheap sockets |
+|--:|--:|--:|
+| 1 | 13.2 (15.4) | |
+| 3 | 12.3 (14.9) | 40.3 (29.5) |
+| **5** | 13.9 (14.9) | 34.4 (32.0) |
+| 8 | 18.8 (14.8) | 30.1 (28.5) |
+
+## Other links in the inventory
+
+Any other topology had started from empty tables, because stored blocks are indexed by the candidates of one topology. They are now renumbered, and a
+route over a removed link loses its slot and seeds the repair. With 8 real workers and 6,000 routers, removing one link took 2.7 core-seconds of routing
+instead of 63.6.
+
+## On separate machines
+
+One run of the whole target on 136 one-core machines, with the schedule, the encoding and the cheaper kernel, but before the changes to repairs.
+
+| seconds | 0.6.0 | then | predicted | limit |
+|---|--:|--:|--:|--:|
+| from empty tables | 61 | 22.8, after about 5 s of setup | 15 | 1.6 |
+| a backbone link fails; returns | 7.8 | 2.7; 3.7 | 2.3; 3.0 | 0.2 |
+| the convergence of a customer's edit | | 7.7 | | |
+
+All workers finish together. During the exchange the mean worker routed for about 28% of the time and was idle for 45%. The least idle ones were machines whose host took 50 to 70% of
+their time, even when they had nothing to do, and every phase of every group waits for every host. The benchmark has no such machines, so its wall time
+equals the busiest worker's and the real one does not. Page faults were a quarter of one sampled worker's routing.
+
+## Wrong guesses
+
+- That the priorities would matter. Short turns and independent groups gave the gain.
+- That placement by cost would be the next step. Regions and customers differ by 18%, and machines by 70%. Customers have two providers in random regions, so on
+  paper no placement saves over a quarter of the advertisements. Neither was built.
+- That a copy of a set is always as good as the interned one. Unless links change sets, an id has only the bits that distinct sets need. Copies overflowed it, and
+  the checksums between workers reported that in the seeded simulator.
+
+## Left
+
+- A phase waits for all hosts, including those with no work in it.
+- Slow machines get equal shares, which costs a factor of 1.6.
+- Merging the received paths is 17% of a run from empty tables, the audit 8%, and the export filter 7%. The kernel's gates could cut the last.
+- Each view builds its graph again, in about 20 ms at the target.
+- A schedule without phases was not measured again. [Earlier](shard-repair.md#steps), it had needed 1.7 times the extensions.
