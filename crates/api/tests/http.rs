@@ -389,7 +389,8 @@ fn policy_is_normalized_and_limited_before_the_controller_gets_it() {
             .unwrap()
             .status()
     };
-    assert_eq!(roll_out((0..=10_000).map(|index| (format!("{index}.mr"), "")).collect()), 400);
+    let file_count = metaroute_policy::limits::MAX_FILE_COUNT + 1;
+    assert_eq!(roll_out((0..file_count).map(|index| (format!("{index}.mr"), "")).collect()), 400);
     assert_eq!(
         roll_out(json!({ "a.mr": "", "vrps.csv": "ASN,IP Prefix,Max Length,Expires\nAS1,1::/16,24,99\n" })),
         200
