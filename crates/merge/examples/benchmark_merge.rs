@@ -33,6 +33,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             }
             let (old, new) = (versions.deployed, &merge.result);
             time_stage("diff", || black_box((SourceDiff::compute(old, new), ItemDiff::from_sources(old, new))));
+            let changed = new.files.iter().filter(|&(name, text)| old.files.get(name) != Some(text));
+            time_stage("find unused files", || {
+                black_box(new.list_unused_files(changed.map(|file| &**file.0).collect()))
+            });
             let merged = time_stage("compile the result", || compile(new)).map_err(|errors| errors.to_string())?;
             match check_merge(versions, &merged, Some(&network)) {
                 Ok(()) => Ok(merged),

@@ -82,7 +82,7 @@ impl SourceDiff {
                 let new_name = texts[1].map_or("/dev/null", |_| name.unwrap_or(&new.root));
                 result.text += &format!("--- {old_name}\n+++ {new_name}\n");
             }
-            for ChangedRegion { texts, skipped_line_counts } in regions {
+            for ChangedRegion { texts, skipped_line_counts, .. } in regions {
                 let lines = texts.each_ref().map(|text| text.split_inclusive('\n').collect_vec());
                 let diff = diff_sequences(lines.each_ref().map(|lines| lines.iter()));
                 result.added_line_count += diff.count_additions();

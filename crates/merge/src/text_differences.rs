@@ -29,6 +29,7 @@ pub(crate) fn list_differences(texts: [&SourceText; 2]) -> Vec<[Range<usize>; 2]
 pub(crate) struct ChangedRegion<'a> {
     pub(crate) texts: [Cow<'a, str>; 2],
     pub(crate) skipped_line_counts: [usize; 2],
+    pub(crate) old_offset: usize,
 }
 
 /// Returns the regions in order. A missing file is empty.
@@ -51,6 +52,7 @@ pub(crate) fn list_changed_regions(texts: [Option<&SourceText>; 2]) -> Vec<Chang
         let lines = add_context(&ranges[0]);
         let (before, after) = (ranges[0].start - lines.start, lines.end - ranges[0].end);
         ChangedRegion {
+            old_offset: lines.start,
             texts: from_fn(|side| texts[side].get_range(ranges[side].start - before..ranges[side].end + after)),
             skipped_line_counts: from_fn(|side| texts[side].count_lines(0..ranges[side].start - before)),
         }

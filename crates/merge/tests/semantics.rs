@@ -171,6 +171,22 @@ fn a_removal_conflicts_with_a_move_of_what_it_removes() {
 }
 
 #[test]
+fn a_removal_by_both_sides_merges_with_a_rule_that_reads_something_else() {
+    for (old_rule, new_rule, is_conflict) in [
+        ("prefix in [1::/16]", "route.h > 200", false),
+        ("prefix in [1::/16]", "n.a == 5", false),
+        ("prefix in [1::/16]", "n.a == 5 and prefix in [::/0]", true),
+        ("n.name == \"a\"", "n.a == 5", true),
+    ] {
+        assert_conflict(
+            FILTER,
+            [&format!("deny false deny {old_rule} }}"), "deny false }", &format!("deny false deny {new_rule} }}")],
+            is_conflict,
+        );
+    }
+}
+
+#[test]
 fn a_conflict_shows_a_route_and_the_lines_that_concern_it() {
     let base = "let x = if prefix in a then add 100 else if n.a == 7 and prefix in b then add 1 else keep\nlet c = 1\n\
                 let a = [9::/16]\nlet b = prefixes(\"b.txt\")|b.txt|8::/16\n";

@@ -125,11 +125,22 @@ impl<'a> Comparison<'a> {
         let are_sides_equal =
             counts.values().all(|count| count[LOCAL] == count[DEPLOYED] && count[LOCAL] == count[MERGED]);
         counts.values().all(|&[base, local, deployed, merged]| match self.projection {
-            // If the sides disagree, a new prohibition wins, and one that only replaces that of the base does not.
-            Projection::Prohibitions => (merged > 0) == (local.min(deployed) > 0 || local.max(deployed) > base),
+            // If the sides disagree, a new prohibition wins, and one that may replace that of the base does not.
+            Projection::Prohibitions => {
+                (merged > 0) == (local.min(deployed) > 0 || local.max(deployed) > base || self.has_unrelated_denial())
+            }
             Projection::Operations if local.max(deployed) < base => are_sides_equal,
             Projection::Operations => merged + base == local + deployed || (local == deployed && merged == local),
         })
+    }
+
+    /// Whether a side has a `deny` rule that reads nothing that those of the base do, and so is no new form of them.
+    fn has_unrelated_denial(&self) -> bool {
+        let base_inputs = self.steps[BASE].iter().fold(0, |inputs, step| inputs | step.get_inputs());
+        self.steps[LOCAL]
+            .iter()
+            .chain(&self.steps[DEPLOYED])
+            .any(|step| step.get_inputs() != 0 && step.get_inputs() & base_inputs == 0)
     }
 
     /// Returns the hashes of the steps that all versions had, in the order of each.
@@ -175,8 +186,8 @@ impl<'a> Comparison<'a> {
                 let is_joinable =
                     |rule: &&Rule| matches!(rule.action.kind, StepKind::Effect { is_assignment: false, .. });
                 let rule = step.get_only_rule().filter(is_joinable)?;
-                Some((counts[&step.hash], rule.action.hash))
-                    .filter(|(counts, _)| counts.iter().all(|&count| count <= 1))
+                Some((counts[&step.hash], rule.action.hash, rule.action.get_inputs()))
+                    .filter(|(counts, ..)| counts.iter().all(|&count| count <= 1))
             };
             let mut groups =
                 steps.iter().filter_map(|step| Some((get_key(step)?, step.list_rules()[0].clone()))).into_group_map();
@@ -261,9 +272,9 @@ fn join_rules<'a>(rules: &[Rule<'a>], projection: Projection) -> Rule<'a> {
     let hash = rules.iter().fold(0, |hash, rule| compute_hash((hash, rule.compute_hash())));
     let action = match projection {
         _ if rules.iter().map(|rule| rule.action.hash).all_equal() => rules[0].action.clone(),
-        Projection::Operations => Step::from_effect(hash, None),
+        Projection::Operations => Step::from_effect(hash),
         Projection::Prohibitions => {
-            Step::from_rule(Rule { condition: Formula::from_hash(!hash), action: Step::from_effect(PROHIBIT, None) })
+            Step::from_rule(Rule { condition: Formula::from_hash(!hash), action: Step::from_effect(PROHIBIT) })
         }
     };
     Rule { condition: Formula::from_hash(hash), action }

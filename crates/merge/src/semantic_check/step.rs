@@ -5,11 +5,31 @@ use super::intervals::Intervals;
 use super::version::{KEEP, PROHIBIT, Projection, Version, compute_hash};
 use foldhash::HashSet;
 use itertools::Itertools;
-use metaroute_policy::{Action, Condition, Operation, Span};
+use metaroute_policy::{Action, Condition, Operand, Operation, Span};
 use std::rc::Rc;
 
 /// Stands for every assignment in a set of effects, because one replaces the result of another.
 const ASSIGNMENT: u64 = 2;
+
+/// A set of the attributes, the prefix and the route.
+pub(super) type InputKinds = u8;
+const ATTRIBUTES: InputKinds = 1;
+const PREFIX: InputKinds = 2;
+const ROUTE: InputKinds = 4;
+const ALL_INPUTS: InputKinds = ATTRIBUTES | PREFIX | ROUTE;
+
+fn collect_inputs(condition: &Condition) -> InputKinds {
+    match condition {
+        Condition::Not(operand) => collect_inputs(operand),
+        Condition::All(operands) | Condition::Any(operands) => {
+            operands.iter().fold(0, |inputs, operand| inputs | collect_inputs(operand))
+        }
+        Condition::Compare(..) | Condition::In(..) => ATTRIBUTES,
+        Condition::PrefixIn(_) => PREFIX,
+        Condition::RouteCompare(.., Operand::Constant(_)) | Condition::RouteHas(_, Operand::Constant(_)) => ROUTE,
+        _ => ALL_INPUTS,
+    }
+}
 
 /// Steps with equal hashes are equivalent.
 #[derive(Clone)]
@@ -24,6 +44,8 @@ pub(super) enum StepKind<'a> {
     Effect {
         is_assignment: bool,
         span: Option<Span>,
+        /// For a `deny` rule, what its condition reads. Any other effect may depend on everything.
+        inputs: InputKinds,
     },
     Chain(Rc<Chain<'a>>),
     Unconverted(&'a Action, Converter<'a>),
@@ -50,8 +72,8 @@ impl Rule<'_> {
 }
 
 impl<'a> Step<'a> {
-    pub(super) fn from_effect(hash: u64, span: Option<Span>) -> Self {
-        Self { hash, kind: StepKind::Effect { is_assignment: false, span } }
+    pub(super) fn from_effect(hash: u64) -> Self {
+        Self { hash, kind: StepKind::Effect { is_assignment: false, span: None, inputs: ALL_INPUTS } }
     }
 
     pub(super) fn from_rules(mut rules: Vec<Rule<'a>>, otherwise: Self, is_shortened: bool) -> Self {
@@ -67,7 +89,7 @@ impl<'a> Step<'a> {
 
     /// `if condition then action else keep`.
     pub(super) fn from_rule(rule: Rule<'a>) -> Self {
-        Self::from_rules(vec![rule], Self::from_effect(KEEP, None), true)
+        Self::from_rules(vec![rule], Self::from_effect(KEEP), true)
     }
 
     pub(super) fn get_chain(&self) -> Option<&Chain<'a>> {
@@ -81,6 +103,10 @@ impl<'a> Step<'a> {
 
     pub(super) fn list_rules(&self) -> &[Rule<'a>] {
         self.get_chain().map_or(&[], |chain| &chain.rules)
+    }
+
+    pub(super) fn get_inputs(&self) -> InputKinds {
+        if let StepKind::Effect { inputs, .. } = self.kind { inputs } else { ALL_INPUTS }
     }
 
     pub(super) fn is_assignment(&self) -> bool {
@@ -112,7 +138,7 @@ impl<'a> Step<'a> {
                 }
                 Action::Match { operand, arms, default } => {
                     let otherwise = default.as_deref().map(|default| converter.convert_action(default));
-                    let otherwise = otherwise.unwrap_or(Self::from_effect(KEEP, None));
+                    let otherwise = otherwise.unwrap_or(Self::from_effect(KEEP));
                     let (variable, is_symbol) = (version.get_variable(*operand), version.has_symbols(*operand));
                     let arms = (arms.iter())
                         .map(|(value, action)| {
@@ -164,10 +190,11 @@ impl<'a> Converter<'a> {
     pub(super) fn convert_action(self, action: &'a Action) -> Step<'a> {
         let hash = self.version.hash_action(action, self.has_symbols)[self.projection as usize];
         let kind = match action {
-            _ if hash == KEEP => return Step::from_effect(KEEP, None),
+            _ if hash == KEEP => return Step::from_effect(KEEP),
             Action::Apply(operation, span) => StepKind::Effect {
                 is_assignment: matches!(operation, Operation::Set(_) | Operation::SetMembers(_) | Operation::Clear),
                 span: Some(*span),
+                inputs: ALL_INPUTS,
             },
             _ => StepKind::Unconverted(action, self),
         };
@@ -177,9 +204,14 @@ impl<'a> Converter<'a> {
     pub(super) fn convert_denials(self) -> Step<'a> {
         let mut rules = Vec::new();
         for denial in &self.version.program.denials {
-            self.push_rules(&denial.condition, Step::from_effect(PROHIBIT, Some(denial.span)), &mut rules);
+            let kind = StepKind::Effect {
+                is_assignment: false,
+                span: Some(denial.span),
+                inputs: collect_inputs(&denial.condition),
+            };
+            self.push_rules(&denial.condition, Step { hash: PROHIBIT, kind }, &mut rules);
         }
-        Step::from_rules(rules, Step::from_effect(KEEP, None), false)
+        Step::from_rules(rules, Step::from_effect(KEEP), false)
     }
 
     fn push_rules(self, condition: &'a Condition, action: Step<'a>, rules: &mut Vec<Rule<'a>>) {

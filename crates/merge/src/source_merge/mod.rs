@@ -12,6 +12,7 @@ mod elision;
 mod list;
 mod list_conflicts;
 mod merger;
+mod record_lines;
 mod records;
 mod tree;
 
@@ -166,6 +167,11 @@ fn restore_used_files(merged: &mut Sources, policies: [&Sources; 3], versions: &
 /// Merges a file that both sides changed. `key` is its name, or empty for the root. The error is a conflict of the whole file.
 fn merge_file(file: &str, key: &str, texts: [&SourceText; 3]) -> Result<Merge<SourceText>, Conflict> {
     let kind = classify_file(key);
+    if kind == FileKind::Records
+        && let Some(result) = record_lines::merge_record_lines(file, texts)
+    {
+        return Ok(Merge { result, conflicts: Vec::new() });
+    }
     if kind != FileKind::Module
         && let Some(text) = as_sets::merge_as_sets(file, texts.map(SourceText::to_text).each_ref().map(AsRef::as_ref))
     {
