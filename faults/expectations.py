@@ -69,10 +69,15 @@ def map_serials_to_first_attempts(history: History) -> dict[int, Operation]:
     return {change.request["serial"]: change for change in reversed(history.select_operations(*CHANGE_COMMANDS))}
 
 
-def map_versions_to_authors(history: History) -> dict[int, str | None]:
+def map_versions_to_authors(history: History) -> dict[int, set[str | None]]:
+    """Returns the authors of each version, back to the last one that needed no merge. The first version has none."""
+    records = {verdict["version"]: (serial, verdict) for _, serial, verdict in list_version_records(history)}
     attempts = map_serials_to_first_attempts(history)
-    serials = map_versions_to_serials(history)
-    return {version: attempts[serial].request.get("author") for version, serial in serials.items()}
+    authors: dict[int, set[str | None]] = {}
+    for version, (serial, verdict) in sorted(records.items()):
+        earlier = authors.get(verdict["base_version"], set()) if verdict.get("merge_base_version") else set()
+        authors[version] = earlier | {attempts[serial].request.get("author")} if verdict["base_version"] else set()
+    return authors
 
 
 def compute_contents(history: History) -> dict[int, Content]:

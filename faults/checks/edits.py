@@ -20,17 +20,16 @@ def is_conflict(verdict: Json) -> bool:
 
 
 def list_required_refusals(
-    request: Json, newest_version: int, contents: dict[int, Content], authors: dict[int, str | None]
+    request: Json, newest_version: int, contents: dict[int, Content], authors: dict[int, set[str | None]]
 ) -> list[str]:
     """Returns a part of each reason for which `request` must be refused at `newest_version`."""
     if request.get("expect_version", newest_version) != newest_version:
         return ["expect"]
     if (newest := contents.get(newest_version)) is None:
         return []
-    is_replacement = request.get("is_unedited_copy") and newest_version > min(contents)
     reasons = {
         CONFLICT_REASON: apply_change(request, newest) is None,
-        NO_BASE_REASON: is_replacement and authors.get(newest_version) != request["author"],
+        NO_BASE_REASON: request.get("is_unedited_copy") and authors.get(newest_version, set()) - {request["author"]},
     }
     return [reason for reason, applies in reasons.items() if applies]
 

@@ -112,6 +112,7 @@ impl Edit {
     }
 
     /// Refuses files without a base if another author has deployed since this one did, or since the first version.
+    /// A rollout that was merged does not count, because its files lacked the changes of others.
     pub(super) fn check_replacement(
         &self,
         history: HistoryReader,
@@ -122,13 +123,14 @@ impl Edit {
         while versions.len() <= MAX_LISTED_VERSION_COUNT {
             let record = history.read_version(version)?;
             version = record.verdict.base_version;
-            if version == 0 || record.author == self.author {
+            let is_own = record.author == self.author;
+            if version == 0 || (is_own && record.verdict.merge_base_version.is_none()) {
                 break;
             }
-            versions.push(record.to_summary());
+            versions.extend((!is_own).then(|| record.to_summary()));
         }
         let has_earlier_versions = versions.len() > MAX_LISTED_VERSION_COUNT;
         versions.truncate(MAX_LISTED_VERSION_COUNT);
-        Ok((!versions.is_empty()).then_some(Refusal::NoBase { part, versions, has_earlier_versions }))
+        Ok((!versions.is_empty()).then_some(Refusal::NoBase { part, newest, versions, has_earlier_versions }))
     }
 }

@@ -13,6 +13,7 @@ pub(crate) enum Refusal {
     /// The files have no base, and would replace `versions`, the newest of those that other authors have deployed since.
     NoBase {
         part: PartKind,
+        newest: u64,
         versions: Vec<VersionSummary>,
         has_earlier_versions: bool,
     },
@@ -89,14 +90,13 @@ impl fmt::Display for ConflictKind {
 impl fmt::Display for Refusal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::NoBase { part, versions, has_earlier_versions } => write!(
+            Self::NoBase { part, newest, versions, has_earlier_versions } => write!(
                 formatter,
                 "the {part} has no base version, and a rollout would replace what other authors have deployed:\n  {}{}\n\
                  To keep their changes, edit the files of `pull --out DIR`, or pass `--base-version N` with the version that \
-                 you edited. To replace them, pass `--expect-version {}`.",
+                 you edited. To replace them, pass `--expect-version {newest}`.",
                 versions.iter().format("\n  "),
                 if *has_earlier_versions { "\n  and earlier versions" } else { "" },
-                versions[0].version
             ),
             Self::Superseded { version } => write!(
                 formatter,

@@ -134,6 +134,9 @@ fn files_without_a_base_replace_only_the_first_version_and_those_of_their_author
         ["ada", "bob", "cleo"].map(|author| list_replaced_versions(&archive, author)),
         [vec![3], vec![], vec![3, 2]]
     );
+    // Ada's files still lack the edit of version 3.
+    archive.commit_edit("ada", &create_policy("deny false", "2::/16"), Some(2));
+    assert_eq!(list_replaced_versions(&archive, "ada"), [3]);
 }
 
 #[test]
