@@ -3,7 +3,7 @@
 //! The first 16 edits are deployed one after another. Each further edit is merged into their result.
 
 use itertools::Itertools;
-use metaroute_merge::{CheckError, ItemDiff, MergeVersions, SourceDiff, check_merge, merge_sources};
+use metaroute_merge::{ItemDiff, MergeChecker, MergeVersions, SourceDiff, merge_sources};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::{Sources, Timings, compile, time_stage};
 use std::collections::BTreeMap;
@@ -22,8 +22,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (network, base) = (NetworkFiles::read(Path::new(network))?.parse()?, Sources::load(Path::new(base))?);
     let (mut deployed, mut times) = (compile(&base)?, BTreeMap::<String, Vec<f64>>::new());
     for (index, path) in edits.iter().enumerate() {
-        let local = Sources::load(Path::new(path))?;
-        // A leader has hashed the texts before it merges them.
+        // The versions of a leader share their unchanged texts, and it has hashed the others.
+        let mut local = Sources::load(Path::new(path))?;
+        for (name, text) in &mut local.files {
+            *text = base.files.get(name).filter(|old| *old == text).unwrap_or(text).clone();
+        }
         local.files.values().for_each(|text| _ = text.fingerprint());
         let versions = MergeVersions { base: &base, local: &local, deployed: &deployed.sources };
         let (result, timings) = Timings::record(|| {
@@ -38,11 +41,12 @@ fn main() -> Result<(), Box<dyn Error>> {
                 black_box(new.list_unused_files(changed.map(|file| &**file.0).collect()))
             });
             let merged = time_stage("compile the result", || compile(new)).map_err(|errors| errors.to_string())?;
-            match check_merge(versions, &merged, Some(&network)) {
-                Ok(()) => Ok(merged),
-                Err(CheckError::Conflict(conflict)) => Err(conflict.to_string()),
-                Err(CheckError::InvalidLocal(errors) | CheckError::InvalidVersion(errors)) => Err(errors.to_string()),
+            let checker = time_stage("compile the edit and its base", || MergeChecker::compile(versions));
+            if let Some(checker) = checker.map_err(|error| format!("{error:?}"))? {
+                time_stage("check the merge", || checker.check_merge(&merged, Some(&network)))
+                    .map_err(|conflict| conflict.to_string())?;
             }
+            Ok(merged)
         });
         println!("{path}: {}", timings.0.iter().map(|stage| format!("{:.1}", 1000.0 * stage.seconds)).format(" "));
         for stage in timings.0.into_iter().filter(|_| index >= DEPLOYED_COUNT) {

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use metaroute_api::{ApiError, ApiResult, ErrorKind, check_edited_policy, describe_incompatibility};
-use metaroute_merge::{CheckError, MergeVersions, SourceDiff, check_merge};
+use metaroute_merge::{CheckError, MergeChecker, MergeVersions, SourceDiff};
 use metaroute_network::Network;
-use metaroute_policy::{CompilationPin, Policy, Sources};
+use metaroute_policy::{Cancellation, CompilationPin, Policy, Sources, poll_cancellation, time_stage};
 use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
 
 use super::blame::blame_conflicts;
@@ -41,6 +41,9 @@ pub(super) struct UncheckedMerge {
     /// The inventory on which the merged policy will run.
     pub(super) inventory: Option<Content<Network>>,
 }
+
+/// The result of [`MergeChecker::compile`].
+type CompiledInputs = Result<Option<MergeChecker>, CheckError>;
 
 /// What a rollout needs besides its policy.
 #[derive(Debug)]
@@ -126,8 +129,9 @@ impl MergedEdit {
         let check_policy = |policy| check_edited_policy(policy, || Ok(Some(Sources::clone(&self.old_policy))));
         let (mut refusal, mut merged_verdict) = (self.refusal.clone(), None);
         if refusal.is_none() && (self.is_merged || self.unchecked_merge.is_some()) {
-            match check_policy(policy) {
-                Ok((merged, verdict)) => match self.check_merge(history, &merged)? {
+            let (result, checker) = self.run_with_checker(|| check_policy(policy))?;
+            match result {
+                Ok((merged, verdict)) => match self.check_merge(history, checker, &merged)? {
                     None if verdict.state == VerdictState::Passed => return Ok(verdict),
                     conflict => (refusal, merged_verdict) = (conflict, Some(verdict)),
                 },
@@ -153,17 +157,40 @@ impl MergedEdit {
         })
     }
 
-    /// Refuses `merged` unless it behaves as both edits imply.
-    pub(super) fn check_merge(&self, history: HistoryReader, merged: &Policy) -> ApiResult<Option<Refusal>> {
-        let Some(UncheckedMerge { base, submitted, inventory }) = &self.unchecked_merge else { return Ok(None) };
+    /// Calls `compute` while another thread compiles the inputs of the merge.
+    pub(super) fn run_with_checker<T>(&self, compute: impl FnOnce() -> T) -> ApiResult<(T, CompiledInputs)> {
+        let Some(UncheckedMerge { base, submitted, .. }) = &self.unchecked_merge else {
+            return Ok((compute(), Ok(None)));
+        };
         let versions = MergeVersions {
             base: base.content.load_value()?,
             local: submitted.load_value()?,
             deployed: &self.old_policy,
         };
-        let network = inventory.as_ref().map(Content::load_value).transpose()?;
+        let cancellation = Cancellation::get_current();
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| cancellation.run(|| MergeChecker::compile(versions.map(Arc::as_ref))));
+            let result = compute();
+            let checker = time_stage("leader: compile the edit and its base", || thread.join());
+            poll_cancellation();
+            Ok((result, checker.unwrap_or_else(|panic| std::panic::resume_unwind(panic)).map_err(ApiError::internal)?))
+        })
+    }
+
+    /// Refuses `merged` unless it behaves as both edits imply.
+    pub(super) fn check_merge(
+        &self,
+        history: HistoryReader,
+        checker: CompiledInputs,
+        merged: &Policy,
+    ) -> ApiResult<Option<Refusal>> {
+        let Some(UncheckedMerge { base, inventory, .. }) = &self.unchecked_merge else { return Ok(None) };
+        let network = inventory.as_ref().map(Content::load_value).transpose()?.map(Arc::as_ref);
         let (base_version, newest) = (base.version, self.summary.base_version);
-        match check_merge(versions.map(Arc::as_ref), merged, network.map(Arc::as_ref)) {
+        let check = |checker: MergeChecker| checker.check_merge(merged, network).map_err(CheckError::Conflict);
+        match checker.and_then(|checker| {
+            checker.map_or(Ok(()), |checker| time_stage("leader: check the merge", || check(checker)))
+        }) {
             Ok(()) => Ok(None),
             Err(CheckError::InvalidLocal(errors)) => Err(ApiError::bad_input(errors.to_string())),
             Err(CheckError::InvalidVersion(errors)) => {

@@ -48,7 +48,8 @@ impl Archive {
         let mut merged = edit.merge_into(self.get_history(), self.newest).unwrap();
         if let (None, Ok(compiled)) = (&merged.refusal, metaroute_policy::compile(merged.policy.load_value().unwrap()))
         {
-            merged.refusal = merged.check_merge(self.get_history(), &compiled).unwrap();
+            let ((), checker) = merged.run_with_checker(|| ()).unwrap();
+            merged.refusal = merged.check_merge(self.get_history(), checker, &compiled).unwrap();
         }
         merged
     }

@@ -27,7 +27,7 @@ use itertools::Itertools;
 use links::Links;
 use metaroute_network::Network;
 use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
-use metaroute_policy::{Action, Component, Diagnostics, Policy, Sources, compile, compile_uncached, time_stage};
+use metaroute_policy::{Action, Component, Diagnostics, Policy, Sources, compile, compile_uncached};
 use quick_cache::sync::Cache;
 pub use report::SemanticConflict;
 use report::Violation;
@@ -44,29 +44,23 @@ static RECENT_POLICIES: LazyLock<Cache<Fingerprint, Arc<Version>>> = LazyLock::n
 pub enum CheckError {
     Conflict(Box<SemanticConflict>),
     /// The local policy does not compile.
-    InvalidLocal(Diagnostics),
+    InvalidLocal(Box<Diagnostics>),
     /// The base or the deployed policy does not compile.
-    InvalidVersion(Diagnostics),
+    InvalidVersion(Box<Diagnostics>),
 }
 
-/// Fails unless `merged` behaves as both edits of `versions` imply. `network` excludes the combinations of attributes that
-/// none of its links has.
+/// Fails unless `merged` behaves as both edits of `versions` imply. See [`MergeChecker::check_merge`].
 pub fn check_merge(
     versions: MergeVersions<&Sources>,
     merged: &Policy,
     network: Option<&Network>,
 ) -> Result<(), CheckError> {
-    check_inputs(versions, merged, network, Scope::AllInputs)
+    let Some(checker) = MergeChecker::compile(versions)? else { return Ok(()) };
+    checker.check_merge(merged, network).map_err(CheckError::Conflict)
 }
 
-/// As [`check_merge`], but only for the routes that the deployed version treats as the base does.
-pub fn check_local_edit(
-    versions: MergeVersions<&Sources>,
-    merged: &Policy,
-    network: Option<&Network>,
-) -> Result<(), CheckError> {
-    check_inputs(versions, merged, network, Scope::LocalEdit)
-}
+/// The compiled inputs of a merge.
+pub struct MergeChecker(MergeVersions<Arc<Version>>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Scope {
@@ -74,36 +68,50 @@ enum Scope {
     LocalEdit,
 }
 
-fn check_inputs(
-    versions: MergeVersions<&Sources>,
-    merged: &Policy,
-    network: Option<&Network>,
-    scope: Scope,
-) -> Result<(), CheckError> {
-    if !versions.has_two_edits() {
-        return Ok(());
-    }
-    let load_shared = |sources: &Sources, compile: fn(&Sources) -> Result<Policy, Diagnostics>| {
-        let key = compute_fingerprint(&(&sources.root, &sources.files));
-        RECENT_POLICIES
-            .get_or_insert_with(&key, || compile(sources).map(|policy| Version::new(policy).into()))
-            .map_err(CheckError::InvalidVersion)
-    };
-    let (base, local, deployed) = time_stage("leader: compile the merged versions", || {
+impl MergeChecker {
+    /// Returns `None` if the merge is one of the sides, and needs no check.
+    pub fn compile(versions: MergeVersions<&Sources>) -> Result<Option<Self>, CheckError> {
+        if !versions.has_two_edits() {
+            return Ok(None);
+        }
+        let load_shared = |sources: &Sources, compile: fn(&Sources) -> Result<Policy, Diagnostics>| {
+            let key = compute_fingerprint(&(&sources.root, &sources.files));
+            let load = || compile(sources).map(|policy| Version::new(policy, Vec::new()).into());
+            RECENT_POLICIES.get_or_insert_with(&key, load).map_err(|errors| CheckError::InvalidVersion(errors.into()))
+        };
         let (deployed, base) =
             (load_shared(versions.deployed, compile)?, load_shared(versions.base, compile_uncached)?);
-        let local = compile_uncached(versions.local).map_err(CheckError::InvalidLocal)?;
-        Ok((base, local, deployed))
-    })?;
-    time_stage("leader: check the merge", || {
-        let versions = [&*base, &Version::new(local), &*deployed, &Version::new(merged.clone())];
+        let local = compile_uncached(versions.local).map_err(|errors| CheckError::InvalidLocal(errors.into()))?;
+        let local = Version::new(local, vec![base.clone(), deployed.clone()]).into();
+        Ok(Some(Self(MergeVersions { base, local, deployed })))
+    }
+
+    /// Fails unless `merged` behaves as both edits imply. `network` excludes the combinations of attributes that none of its
+    /// links has.
+    pub fn check_merge(&self, merged: &Policy, network: Option<&Network>) -> Result<(), Box<SemanticConflict>> {
+        self.check_inputs(merged, network, Scope::AllInputs)
+    }
+
+    /// As [`Self::check_merge`], but only for the routes that the deployed version treats as the base does.
+    pub fn check_local_edit(&self, merged: &Policy, network: Option<&Network>) -> Result<(), Box<SemanticConflict>> {
+        self.check_inputs(merged, network, Scope::LocalEdit)
+    }
+
+    fn check_inputs(
+        &self,
+        merged: &Policy,
+        network: Option<&Network>,
+        scope: Scope,
+    ) -> Result<(), Box<SemanticConflict>> {
+        let MergeVersions { base, local, deployed } = &self.0;
+        let versions = [&**base, local, deployed, &Version::new(merged.clone(), vec![deployed.clone(), local.clone()])];
         let violation = find_violation(versions, network, scope).unwrap_or(Some(Violation::TooComplex));
-        violation.map_or(Ok(()), |violation| Err(CheckError::Conflict(violation.to_conflict(versions).into())))
-    })
+        violation.map_or(Ok(()), |violation| Err(violation.to_conflict(versions).into()))
+    }
 }
 
 impl MergeVersions<&Sources> {
-    /// Whether all three differ. Otherwise the merge is one of the sides, and needs no check.
+    /// Whether all three differ.
     pub fn has_two_edits(self) -> bool {
         [self.base, self.local, self.deployed]
             .into_iter()

@@ -18,7 +18,7 @@ pub(super) const KEEP: u64 = 0;
 pub(super) const PROHIBIT: u64 = 1;
 
 /// The hash of an action with more nodes is stored. Those of smaller ones are computed again.
-const MAX_RECOMPUTED_NODE_COUNT: usize = 3;
+const MAX_RECOMPUTED_NODE_COUNT: usize = 2;
 
 #[inline]
 pub(super) fn compute_hash(value: impl Hash) -> u64 {
@@ -58,10 +58,23 @@ pub(super) struct Version {
     attribute_variables: Vec<[Variable; 2]>,
     route_variables: Vec<Variable>,
     action_hashes: ActionHashes,
+    /// Versions that may have nodes of this one. The compiler shares a node only if it means the same in both.
+    related: Vec<Arc<Self>>,
 }
 
-/// By the address of the action, and whether its values are symbols.
-type ActionHashes = HashMap<(usize, bool), [u64; 2]>;
+/// By the addresses of the action's children, which its clones share, and whether its values are symbols.
+type ActionHashes = HashMap<([usize; 2], bool), [u64; 2]>;
+
+fn get_child_addresses(action: &Action) -> Option<[usize; 2]> {
+    match action {
+        Action::If { branches, otherwise } => Some([branches.as_ptr().addr(), Arc::as_ptr(otherwise).addr()]),
+        Action::Match { arms, default, .. } => {
+            Some([arms.as_ptr().addr(), default.as_ref().map_or(0, |default| Arc::as_ptr(default).addr())])
+        }
+        Action::Steps(steps) => Some([steps.as_ptr().addr(), 0]),
+        Action::Apply(..) => None,
+    }
+}
 
 /// The state of the one pass over a program.
 #[derive(Default)]
@@ -71,7 +84,7 @@ struct HashPass {
 }
 
 impl Version {
-    pub(super) fn new(policy: Policy) -> Self {
+    pub(super) fn new(policy: Policy, related: Vec<Arc<Self>>) -> Self {
         let program = policy.program.clone();
         let attributes = program.attributes.iter();
         let version = Self {
@@ -83,6 +96,7 @@ impl Version {
             route_variables: program.components.iter().map(|component| compute_hash(&component.name)).collect(),
             action_hashes: ActionHashes::default(),
             program,
+            related,
         };
         let mut pass = HashPass { action_hashes: Some(ActionHashes::default()), node_count: 0 };
         for component in &version.program.components {
@@ -191,12 +205,20 @@ impl Version {
 
     /// Returns the hash of each [`Projection`] of `action`. `has_symbols` describes the values of its component.
     pub(super) fn hash_action(&self, action: &Action, has_symbols: bool) -> [u64; 2] {
-        let stored = self.action_hashes.get(&(std::ptr::from_ref(action).addr(), has_symbols));
-        stored.copied().unwrap_or_else(|| self.hash_subtree(action, has_symbols, &mut HashPass::default()))
+        self.hash_subtree(action, has_symbols, &mut HashPass::default())
     }
 
     fn hash_subtree(&self, action: &Action, has_symbols: bool, pass: &mut HashPass) -> [u64; 2] {
-        let first_node_count = pass.node_count;
+        let (key, first_node_count) =
+            (get_child_addresses(action).map(|addresses| (addresses, has_symbols)), pass.node_count);
+        let find_stored = |key| {
+            let related = self.related.iter().map(|version| &version.action_hashes);
+            related.chain([&self.action_hashes]).chain(&pass.action_hashes).find_map(|table| table.get(&key)).copied()
+        };
+        if let Some(hashes) = key.and_then(find_stored) {
+            pass.node_count += MAX_RECOMPUTED_NODE_COUNT;
+            return hashes;
+        }
         pass.node_count += 1;
         let mut hash_child = |child: &Action| self.hash_subtree(child, has_symbols, pass);
         let hashes = match action {
@@ -227,11 +249,11 @@ impl Version {
                 })
             }
         };
-        if let Some(stored) = &mut pass.action_hashes
+        if let Some((stored, key)) = pass.action_hashes.as_mut().zip(key)
             && pass.node_count - first_node_count > MAX_RECOMPUTED_NODE_COUNT
         {
             poll_cancellation();
-            stored.insert((std::ptr::from_ref(action).addr(), has_symbols), hashes);
+            stored.insert(key, hashes);
         }
         hashes
     }

@@ -5,10 +5,7 @@ use crate::commands::cluster::record::BaseRecord;
 use crate::output::{ExitStatus, StatusError};
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use metaroute_merge::{
-    CheckError, Conflict, Excerpt, MergeVersions, check_local_edit, check_merge, find_invalid_file,
-    merge_with_local_precedence,
-};
+use metaroute_merge::{Conflict, Excerpt, MergeChecker, MergeVersions, find_invalid_file, merge_with_local_precedence};
 use metaroute_network::{NetworkFiles, hash_text};
 use metaroute_policy::{SourceText, Sources, compile, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
@@ -118,14 +115,13 @@ impl Plan {
             return Err(StatusError { status: ExitStatus::NegativeVerdict, message }.into());
         }
         // Files that do not compile cannot be checked.
-        if versions.has_two_edits()
+        if let Ok(Some(checker)) = MergeChecker::compile(versions)
             && let Ok(merged) = compile(&merge.result)
         {
             let network = target_network.and_then(|files| files.parse().ok());
-            if let Err(CheckError::Conflict(conflict)) = check_merge(versions, &merged, network.as_ref()) {
-                if let Err(CheckError::Conflict(loss)) = check_local_edit(versions, &merged, network.as_ref()) {
-                    self.unresolved_conflicts.push(loss.to_string());
-                }
+            if let Err(conflict) = checker.check_merge(&merged, network.as_ref()) {
+                self.unresolved_conflicts
+                    .extend(checker.check_local_edit(&merged, network.as_ref()).err().map(|loss| loss.to_string()));
                 self.semantic_conflict = merge.conflicts.is_empty().then_some(conflict);
             }
         }
