@@ -1,0 +1,80 @@
+# One base, and one check of a merge on the compiled policies
+
+## Problem
+
+At 50,000 rules in 9,995 files, a verdict on an older base cost the leader seconds, and the slowest of 20 took 55 s. Three passes
+parsed the whole policy to guess whether one edit hid, moved or detached the other. Naming a conflict's author repeated the merge
+for up to 16 versions. Two drains that appended to one list conflicted, because a list might be a sequence.
+
+The base was inferred from inodes, tokens, drafts and similar content. Whether someone copied files has no answer in the data, so
+each fix added a case.
+
+The limit is one comparison of each file's hash, the parse of the files that both sides changed, and the compilation of the edit: a few
+milliseconds.
+
+## Options for the check
+
+Only the last was built. The others were rejected on paper.
+
+| option | why not |
+|---|---|
+| Specialize the four programs for each link, and compare fingerprints | It needs four bindings and translations, misses rules for future links, and has no source positions. |
+| Intersect the guards of both edits | Disjoint guards prove nothing about an edit that the merge lost, and overlapping ones often commute. |
+| One SAT problem for each action | The negations of a chain of 2,700 rules differ after its first edit, so nothing cancels. |
+| Skip the compilation of the submitted policy if the deployed edit names none of its definitions | Constant folding can remove a use without naming it. No cheap argument was sound. |
+| Split the inputs by the conditions of the smaller edit, until each version runs fixed actions | chosen |
+
+## The rule, and what it took to make it usable
+
+The first idea was literal: wherever one side treats a route as the base does, the merge treats it as the other side does.
+
+- It refuses a new `deny route.hops > 9` beside any removed `deny`: on their overlap the first side still prohibits, as the base does.
+  So prohibiting rules are counted, and a side with more of them than the base wins. A move keeps the count, and conflicts.
+- If both sides remove a rule and one adds another, the count cannot tell a move from a coincidence. A `deny` rule that reads another
+  kind of input (attributes, prefix or route) than the removed one counts as new.
+- Without the network, the drain of a circuit overlaps the preference of every customer. The links are read only to refute a
+  counterexample, or to prune a long search.
+- Independent rules would give 2^k combinations. Rules with the same effect in the same versions are joined, steps without a common
+  effect are separated, and runs of common rules become one uninterpreted rule.
+
+The earlier tests were first run through the new check: 368 merges, of which a few dozen had to be completed to compile, or could not be.
+The two disagreed in three ways. Edits of unused definitions now merge, as do two edits that only looked like a renaming. An edit of a
+whole action now conflicts with a narrowing of its condition. A new use of a definition conflicts with an edit of it for the same routes.
+
+Of 100 generated edits of each workload, merged into the first 16, the check refused 0 (sessions), 2 (BGP) and 1 (carrier). Each was a
+group's new preference under a drain of one of its sessions. The earlier rules allowed such a pair.
+
+## Figures
+
+The whole carrier policy on its 20,000 routers, with 199 prefixes and one worker, so that only the leader's work remains. The base is three
+versions old. CPU time of the leader for each verdict, one run each, on a machine with a load of 90 to 180 on 32 cores:
+
+| ms | 0.6.0 | the check | with shared hashes, and a faster compiler |
+|---|--:|--:|--:|
+| 6 verdicts, one at a time | 1,618 | 410 | 211 |
+| the same files on the newest base, without a merge | 460 | 238 | 176 |
+| 20 at once | 1,531 | 416 | 275 |
+
+`benchmark_merge` on that machine, on a base 16 versions old, in median wall time:
+
+| stage | ms |
+|---|--:|
+| merge the texts | 16 |
+| diff; find unused files | 3; 8 |
+| compile the result | 75 |
+| compile and hash the submitted policy, on another thread | 79 |
+| check | 29 |
+
+- Reusing the hashes of shared nodes took the check from 51 to 43 ms by itself. Less is shared than expected, probably because the ids of symbols and
+  lists differ between the base and the deployed version.
+- Pruning a long search by the links took a group's preference against three drains from 3.1 to 0.2 s.
+- Two refreshes of an RPKI export of 18 MB merge in 0.5 s by their changed lines, and are checked in 1.3 s.
+
+What remains is proportional to the policy: the second compilation, and two passes that hash it.
+
+## Wrong guesses
+
+- "A base-less rollout is safe if its author deployed last." After a merged rollout, the author's files still lack what was merged in. A
+  regression case undid a colleague's drain that way, so merged rollouts do not count.
+- The hash of a `match` first depended on the order of its rows.
+- The comparison with the reference evaluator on random policies found a joined condition that was already decided, and a panic from it.
