@@ -115,9 +115,13 @@ impl Gates {
     }
 
     #[inline(always)]
-    pub(crate) fn prefetch_node(&self, outgoing: &Adjacency, node: NodeIndex) {
+    pub(crate) fn prefetch_part_gates(&self, node: NodeIndex) {
         prefetch_item(&self.part_gates, 2 * node as usize);
-        prefetch_slice(&self.hints[outgoing.get_range(node)], usize::MAX);
+    }
+
+    #[inline(always)]
+    pub(crate) fn prefetch_hints(&self, indexes: std::ops::Range<usize>) {
+        prefetch_slice(&self.hints[indexes], usize::MAX);
     }
 }
 
