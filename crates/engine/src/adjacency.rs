@@ -98,15 +98,12 @@ impl Adjacency {
         self.offsets[part] as usize..self.offsets[part + 1] as usize
     }
 
-    /// Loads the offsets of the nodes soon after `node`.
+    /// Loads the edges of `node`, and the offsets of the nodes around it.
     #[inline(always)]
-    pub(crate) fn prefetch_offsets(&self, node: NodeIndex) {
-        prefetch_item(&self.offsets, 2 * node as usize + OFFSET_PREFETCH_DISTANCE);
-    }
-
-    #[inline(always)]
-    pub(crate) fn prefetch_edges(&self, node: NodeIndex, leading_operand_count: usize) {
-        let indexes = self.get_range(node);
+    pub(crate) fn prefetch_node(&self, node: NodeIndex, leading_operand_count: usize) {
+        let (indexes, part) = (self.get_range(node), 2 * node as usize);
+        prefetch_item(&self.offsets, part + OFFSET_PREFETCH_DISTANCE);
+        prefetch_item(&self.offsets, part.wrapping_sub(OFFSET_PREFETCH_DISTANCE));
         let operand_indexes = indexes.start * leading_operand_count..indexes.end * leading_operand_count;
         prefetch_slice(&self.leading_operands[operand_indexes], usize::MAX);
         prefetch_slice(&self.edges[indexes], usize::MAX);

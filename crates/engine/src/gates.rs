@@ -115,13 +115,9 @@ impl Gates {
     }
 
     #[inline(always)]
-    pub(crate) fn prefetch_part_gates(&self, node: NodeIndex) {
+    pub(crate) fn prefetch_node(&self, outgoing: &Adjacency, node: NodeIndex) {
         prefetch_item(&self.part_gates, 2 * node as usize);
-    }
-
-    #[inline(always)]
-    pub(crate) fn prefetch_hints(&self, indexes: std::ops::Range<usize>) {
-        prefetch_slice(&self.hints[indexes], usize::MAX);
+        prefetch_slice(&self.hints[outgoing.get_range(node)], usize::MAX);
     }
 }
 

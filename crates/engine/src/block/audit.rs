@@ -79,7 +79,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         let (mut routed_counts, mut hash_sums) = (Word([0; LANE_COUNT]), Word([0; LANE_COUNT]));
         let mut faults = vec![Faults::default(); self.graph.routers.len()];
         for node in 0..self.graph.routers.len() as NodeIndex {
-            if let Some(later_node) = self.prefetch_node(routes, node).filter(|_| self.has_wide_rows()) {
+            if let Some(later_node) = self.prefetch_node(routes, node, true).filter(|_| self.has_wide_rows()) {
                 prefetch_item(&faults, later_node);
                 prefetch_slice(&hashes[outgoing.get_range(later_node as NodeIndex)], usize::MAX);
             }

@@ -3,7 +3,6 @@
 
 use super::State;
 use super::kernel::{Kernel, Variant};
-use crate::adjacency::Reach;
 use crate::compile::Instruction;
 use crate::gates::{EdgeHint, NEAR_NODE_COUNT};
 use crate::graph::NodeIndex;
@@ -28,39 +27,25 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         }
     }
 
-    /// Loads the row and the outgoing edges of a node some way after `node`, and returns that node unless it is a stub. Neighbors are mostly
-    /// near each other, so a pass over the nodes then finds their rows in the cache.
+    /// Loads the row and the outgoing edges of a node some way after `node`, or before it, and returns that node.
+    /// Neighbors are mostly near each other, so a pass over the nodes then finds their rows in the cache.
     #[inline(always)]
-    pub(super) fn prefetch_node(self, routes: &[Word], node: NodeIndex) -> Option<usize> {
-        let (outgoing, gates, later_node) = (&self.graph.outgoing, &self.graph.gates, node + NEAR_NODE_COUNT);
-        self.graph.routers.get(later_node as usize)?;
-        let row = self.get_row(routes, later_node);
-        if !self.has_wide_rows() {
-            prefetch_slice(row, usize::MAX);
-            return Some(later_node as usize);
+    pub(super) fn prefetch_node(self, routes: &[Word], node: NodeIndex, is_forward: bool) -> Option<usize> {
+        let node = if is_forward { node + NEAR_NODE_COUNT } else { node.wrapping_sub(NEAR_NODE_COUNT) };
+        self.graph.routers.get(node as usize)?;
+        prefetch_slice(self.get_row(routes, node), usize::MAX);
+        if self.has_wide_rows() {
+            self.graph.outgoing.prefetch_node(node, self.last_key_index());
+            self.graph.gates.prefetch_node(&self.graph.outgoing, node);
+            prefetch_item(&self.graph.properties, node as usize);
         }
-        outgoing.prefetch_offsets(later_node);
-        gates.prefetch_part_gates(later_node);
-        prefetch_item(&self.graph.properties, later_node as usize);
-        // Nodes that are near each other are alike. A stub whose gate reads a key needs neither its payload nor its edges.
-        if matches!(gates.get_part_gate(node, Reach::Immediate), Some(Instruction::ProhibitAbove { .. }))
-            && outgoing.get_part(node, Reach::Deferred).is_empty()
-        {
-            prefetch_slice(&row[..self.key_word_count()], usize::MAX);
-            return None;
-        }
-        prefetch_slice(row, usize::MAX);
-        outgoing.prefetch_edges(later_node, self.last_key_index());
-        gates.prefetch_hints(outgoing.get_range(later_node));
-        Some(later_node as usize)
+        Some(node as usize)
     }
 
     /// Like [`Self::prefetch_node`], with all that the turn of that node reads.
     #[inline(always)]
     pub(super) fn prefetch_turn(self, state: &State, node: NodeIndex) {
-        // Few nodes act on the way to the transit group.
-        if !state.worklist.is_ascending
-            && let Some(node) = self.prefetch_node(&state.routes, node)
+        if let Some(node) = self.prefetch_node(&state.routes, node, !state.worklist.is_ascending)
             && self.has_wide_rows()
         {
             prefetch_item(&state.worklist.tasks, node);
