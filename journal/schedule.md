@@ -164,7 +164,8 @@ then again. Now they get one backward sweep, and what it leaves waits for the ne
 | grid | 18.0 | **20.0** | 20.2 | 20.0 |
 
 Rings and hubs stayed within 1%. Only the grid lost. Ordering a group by load, or merging small groups, changed the counts by under 8% in either direction.
-On 20,000 routers the inner phase still takes 1.9 passes, probably because some routes reach the transit group only then.
+On 20,000 routers the inner phase still takes 1.9 passes, probably because some routes reach the transit group only then. Returning to that group
+at once in that phase, and a transit threshold of 5 or 7, did not help there and cost up to 40% elsewhere.
 
 ## Left
 

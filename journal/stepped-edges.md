@@ -61,6 +61,27 @@ instructions of 8 bytes next to the link's others. Lists of over 48 entries stay
 **Sets.** Each member had a hash map, which cost three cache misses. A router inserts its AS into all its sets at once, so those are adjacent, and the member
 records that run. No earlier set can have the member, which decides most loop checks by one comparison of ids.
 
+## The whole run
+
+`simulate` with loading and demands, on 24 cores of an otherwise idle machine, in three alternating runs. The large policy has another seed than above. All digests were equal.
+
+| user CPU seconds | 0.6.0 | now |
+|---|---|---|
+| 20,000 routers | 343, 236, 225 | 126, 104, 92 |
+| the same, wall seconds | 17.2, 12.8, 11.8 | 7.4, 6.2, 5.6 |
+| the same with `--base` and a small edit | 352, 361, 253 | 100, 98, 95 |
+| a BGP policy on `transit` | 14.9, 28.1, 15.8 | 15.8, 12.4, 12.5 |
+| 2,700 rules on `carrier` | 2.7, 4.8, 2.8 | 4.4, 3.0, 2.9 |
+| `rasmark.mr` on `carrier`; on `transit` | 1.9, 4.3, 2.2; 2.7, 4.4, 2.9 | 2.2, 2.0, 2.1; 2.4, 2.3, 2.0 |
+
+With the first seed, six runs on 24 cores took 102 to 115 s. With six threads on the busy machine it took 62 s, and 0.6.0 took 169. So a block costs 50 ms when 24 cores run the kernel, and
+30 ms otherwise. The likely cause is memory bandwidth: a block moves an estimated 190 MB, which is 90 GB/s for 24 cores. The machine has no hardware counters to confirm that.
+The floor above is that of one core.
+
+The commit "Try prefetching only the keys of stubs" saves an estimated 7% of those bytes. It took 110 s (101 to 115) against 107 (102 to 115), and was removed.
+
+AVX2 takes 1.3 to 1.5 times as long as AVX-512 for a block, and the portable lanes 3 to 3.7 times.
+
 ## Wide edits
 
 One slice of 136, with 553 classes, on the same busy machine. A block from empty tables took 37 to 46 ms there, because its classes have distant origins.
@@ -79,6 +100,7 @@ link direction. That is now twice too much, so the peer group's repairs cost mor
 
 - That the many insertions were AS paths. Most were two communities that every link inserts into the empty set, whose kept results evicted each other.
 - That visiting each distinct set of a row is cheaper than visiting each lane. Each step waits for the one before, and tests became slower than in 0.6.0.
+- That an equal extension id means equal steps. Two models that are lowered separately reuse ids, so a derived graph could keep a wrong gate.
 - That hints cost nothing. With narrow rows on `carrier` they cost 4%, so they are used only for wide rows or where most links have one.
 
 ## Left
