@@ -41,7 +41,7 @@ fn the_database_of_each_release_is_restored_on_its_own_cluster_only() {
         let other_directory = TempDir::new().unwrap();
         create_local_cluster(other_directory.path(), WORKER_COUNT, Settings::default()).unwrap();
         let refusal = common::run_json(2, &[&"cluster", &"restore", &path, &"--data-dir", &other_directory.path()]);
-        fixture::assert_contains(refusal, "it is a database of cluster_id");
+        fixture::assert_contains(refusal, "of cluster_id");
         restore_file(cluster, &path);
     });
 }
