@@ -150,6 +150,20 @@ fn a_pause_ends_the_confirmation_of_the_version_until_a_peer_renews_it() {
 }
 
 #[test]
+fn a_worker_without_a_quorum_is_confirmed_once_it_has_converged_with_admitted_peers() {
+    let mut cluster = Cluster::start_converged();
+    cluster.partition_nodes(&[1], &[LEADER, 2, 3, 4]);
+    cluster.start_worker(1);
+    cluster.run_seconds(9);
+    cluster.cuts.retain(|&(sender, receiver)| sender == LEADER || receiver == LEADER);
+    let has_peers = |table: &TableStatus| table.convergence.as_ref().is_some_and(|state| !state.peers.is_empty());
+    while !cluster.get_status(1).active.as_ref().is_some_and(has_peers) {
+        cluster.run_for(Duration::from_millis(1));
+    }
+    assert!(cluster.get_status(1).is_version_confirmed);
+}
+
+#[test]
 fn a_clock_jump_on_every_worker_costs_only_a_recovery() {
     let mut cluster = Cluster::start_converged();
     (1..=4).for_each(|worker| cluster.pause_worker(worker));

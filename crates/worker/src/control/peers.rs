@@ -276,7 +276,9 @@ impl Peers {
             }
             self.set_state(id, state);
         }
-        if disposition == Disposition::Handshake {
+        // The first lease goes ahead of the routes, so a peer that has converged with this worker is confirmed.
+        let needs_first_lease = now >= self.peers[&id].lease_end_time && self.find_lease_duration(now, id).is_some();
+        if disposition == Disposition::Handshake || needs_first_lease {
             self.send_heartbeat(now, id);
         }
         (disposition == Disposition::Deliver).then_some(envelope.payload)
@@ -299,16 +301,21 @@ impl Peers {
         }
     }
 
-    /// Answers the request of peer `id` with a part of this worker's lease. It ends before the session can time out, and no
-    /// rollout can skip the peer until then.
-    fn grant_lease(&mut self, now: Duration, id: WorkerId) -> Option<Lease> {
-        let (request_time, assignment) = (self.get_peer(id).lease_request_time.take()?, self.peers[&id].assignment?);
+    /// Returns the part of this worker's lease that peer `id` has requested and can get. It ends before the session can time
+    /// out, and no rollout can skip the peer until then.
+    fn find_lease_duration(&self, now: Duration, id: WorkerId) -> Option<Duration> {
+        let assignment = self.peers[&id].lease_request_time.and(self.peers[&id].assignment)?;
         if self.is_skipped(id) || self.roster.as_ref()?.hosts[&assignment.shard].successor.is_some() {
             return None;
         }
-        let duration = self.lease_end_time?.checked_sub(now)?.min(self.failure_timeout / 2);
-        self.get_peer(id).lease_end_time = now + duration;
-        Some(Lease { assignment, end_time: request_time + duration })
+        Some(self.lease_end_time?.checked_sub(now)?.min(self.failure_timeout / 2))
+    }
+
+    fn grant_lease(&mut self, now: Duration, id: WorkerId) -> Option<Lease> {
+        let (duration, peer) = (self.find_lease_duration(now, id), self.get_peer(id));
+        let request_time = peer.lease_request_time.take()?;
+        peer.lease_end_time = peer.lease_end_time.max(now + duration?);
+        Some(Lease { assignment: peer.assignment?, end_time: request_time + duration? })
     }
 
     fn create_heartbeat(&mut self, now: Duration, id: WorkerId) -> Heartbeat {
