@@ -121,16 +121,16 @@ class SplitCluster:
 
 def time_partition(cluster: SplitCluster, network: Network, oracle: SimulationOracle, policy: int) -> None:
     nodes = cluster.run_command("status").report["nodes"]
-    placement = {node["id"]: node["routers"] for node in nodes if node["role"] == "worker"}
+    placement = {node["id"]: node["routers"] for node in nodes if node["routers"]}
     owners = invert_placement(placement)
     sessions = {(owners[router], owners[neighbor]) for router, neighbor in network.links}
-    # As in `Placement::connect_components`, a binary tree joins the standby workers to the others.
-    roots = [min(part, key=cluster.workers.index) for part in find_components(set(cluster.workers), sessions)]
+    # As in `Placement::connect_components`, a binary tree joins the workers whose routers have no link.
+    roots = [min(part, key=cluster.workers.index) for part in find_components(set(placement), sessions)]
     roots.sort(key=cluster.workers.index)
     sessions |= {(roots[index], roots[(index - 1) // 2]) for index in range(1, len(roots))}
     intact_sessions = {(first, second) for first, second in sessions if cluster.hosts[first] == cluster.hosts[second]}
-    components = find_components(set(cluster.workers), intact_sessions)
-    quorum_side = [worker for worker in cluster.workers if cluster.hosts[worker] == "east"]
+    components = find_components(set(placement), intact_sessions)
+    quorum_side = [worker for worker in cluster.workers if worker in placement and cluster.hosts[worker] == "east"]
     with cluster.time_step(f"partition into {len(components)} components"):
         cluster.namespaces.drop_packets([("east", "west"), ("west", "east")])
         with ThreadPoolExecutor(CONCURRENT_AUDIT_COUNT) as pool:
@@ -151,10 +151,11 @@ def run_steps(cluster: SplitCluster, binary: Path, network_directory: Path) -> N
         )
     with cluster.time_step("rollout"):
         check_digest(cluster.roll_out_policy(1), digest)
+    hosts = cluster.run_command("audit").report["workers"]
     time_partition(cluster, network, oracle, 1)
     with cluster.time_step("repair"):
         cluster.namespaces.restore_packets()
-        check_digest(cluster.wait_for_audit(cluster.workers), digest)
+        check_digest(cluster.wait_for_audit(hosts), digest)
     print("every digest equals that of simulate")
 
 

@@ -52,3 +52,31 @@ It sees throttling, stolen time and competing processes. It does not see a slowe
 Any set of workers is a safe witness set, as long as writes and the restart gate use the same one. All members were the set, so each
 write that a client waited for sent 1,000 directives and caused 1,000 `fsync`s. The set is now 15 hosts on different machines.
 Choosing by liveness was considered. Hosts need no such code: a dead one is replaced, and leaves the set with its shard.
+
+## Measurements
+
+One run each, on a 32-core machine whose load was between 100 and 250, so CPU time is more reliable than wall time.
+
+| | 0.6.0 | now |
+|---|--:|--:|
+| leader, idle, 400 workers (cores) | 0.20 | 0.07 |
+| leader, 10 rollouts on those workers (CPU seconds) | 4.0 | 2.5 |
+| a paused host among 40 workers, until a rollout is deployed and the audit is complete | never | 21 s |
+| the same with 6,000 routers and the BGP workload on 4 hosts | never | 30 s |
+| a host that runs a tenth of the time, until it is named slow; replaced | never | 27 s; 43 s |
+
+Half of the idle leader's remaining time is in the kernel, for one status and one directive each second for each worker.
+A tree of heartbeats would remove that, and was not built: 1,000 workers extrapolate to 0.18 of a core.
+
+## Rolling restarts
+
+With 6,000 routers on 4 hosts, restarting each worker as soon as the network had converged made one rollout take 39 s instead of 1.5.
+The prepared table continues from the active one, so it needs a moment between two convergences, and never got one. With more hosts
+it would be refused. Now a host that restarts during a late prepare counts as stopped until the rollout ends. Deferring every return was
+rejected: a rollout that skips a host loses the comparison with the dry run's digest.
+
+## Preparing during the dry run: not built
+
+At the whole target on 136 machines, the rollout of one edit spent 0.5 s from the queue to the start of the prepare, 7.7 s in the
+prepare's convergence, and 0.2 s from the commit to the deployment. Overlapping the first two gains at most 0.5 s. It would cost a version
+number for each refused rollout, and hosts would lack the compiled policy that the dry run brings them.

@@ -7,7 +7,7 @@ use metaroute_protocol::{Blob, Host, NodeState, ShardId, WorkerAction, WorkerId,
 use metaroute_transport::{NodeId, Role};
 
 use super::Leader;
-use super::acknowledgments::check_health;
+use super::acknowledgments::{check_connections, check_health};
 use super::intent::compute_placement;
 use super::writes::WriteAction;
 use crate::state::Change;
@@ -24,6 +24,39 @@ impl Leader {
         let standby_count = self.options.config.settings.standby_count;
         changes.extend((!changes.is_empty() && standby_count > 0).then_some(Change::SetMinStandbyCount(standby_count)));
         changes
+    }
+
+    /// Registers new processes and marks ended ones. A host whose return is deferred counts as stopped.
+    pub(super) fn plan_registrations(&mut self) -> Vec<Change> {
+        let changes = self.registry.plan_changes(&self.state).into_iter().filter_map(|change| match change {
+            Change::SetWorkerProcess { id, is_stopped: false, .. } if self.must_defer_return(id) => {
+                let record = &self.state.workers[&id];
+                (!record.is_stopped).then_some(Change::SetWorkerProcess {
+                    id,
+                    boot_id: record.boot_id,
+                    is_stopped: true,
+                })
+            }
+            change => Some(change),
+        });
+        changes.collect()
+    }
+
+    /// Each return of a host restarts the convergence that a rollout waits for, so a series of restarts would starve it. Once
+    /// a rollout is late, a host that has just restarted waits for its end, if the other hosts can complete it.
+    fn must_defer_return(&self, id: WorkerId) -> bool {
+        let start_time = self.rollouts.get_batch_start_time(&self.state);
+        let earliest_restart = self.now.saturating_sub(self.options.config.settings.replacement_timeout());
+        if start_time.is_none_or(|time| self.now < time + self.registry.silence_timeout)
+            || self.registry.count_restarts(id, earliest_restart) == 0
+            || self.intent.is_none()
+        {
+            return false;
+        }
+        let (own, others): (Vec<_>, Vec<_>) = self.list_hosts().into_iter().partition(|host| host.id == id);
+        !own.is_empty()
+            && !others.is_empty()
+            && check_health(&others).and_then(|()| check_connections(&others, |status| status.active.as_ref())).is_ok()
     }
 
     pub(super) fn plan_worker_change(&self, request: &WorkerRequest, has_expired: bool) -> ApiResult<WriteAction> {

@@ -209,7 +209,7 @@ impl Leader {
         self.observe_convergence();
         self.store_mismatch();
         self.propose_changes(self.plan_initial_workers());
-        let registrations = self.registry.plan_changes(&self.state);
+        let registrations = self.plan_registrations();
         self.propose_changes([registrations, self.plan_hosts()].concat());
         self.propose_changes(self.plan_replacements());
         self.advance_rollouts();

@@ -222,6 +222,28 @@ fn a_rolling_restart_refuses_no_change_and_moves_nothing() {
 }
 
 #[test]
+fn restarts_that_follow_each_convergence_starve_no_rollout() {
+    // The leader learns of the end of worker 1 from its lock file, and of that of worker 2 only from the next process.
+    for id in [1, 2] {
+        let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
+        let channels = (1..=3).flat_map(|sender| (1..=3).map(move |receiver| (sender, receiver)));
+        let peer_channels = channels.filter(|(sender, receiver)| sender != receiver);
+        cluster.message_durations.extend(peer_channels.map(|channel| (channel, Duration::from_millis(20))));
+        cluster.start_rollout(&load_policy("delay-first"), None, 30.0);
+        while cluster.leader.count_clients() > 0 {
+            cluster.start_worker(id);
+            while cluster.get_status(id).active.as_ref().is_none_or(|table| table.convergence.is_none()) {
+                cluster.run_for(Duration::from_millis(1));
+            }
+        }
+        cluster.wait_for_clients();
+        assert_eq!(cluster.leader.state.deployed_version, 2, "{:?}", cluster.leader.history.verdicts[1].1.reason);
+        cluster.check_convergence();
+        assert!(!cluster.leader.state.workers[&id].is_stopped);
+    }
+}
+
+#[test]
 fn a_host_with_a_full_disk_is_replaced() {
     let mut cluster = start_cluster();
     cluster.get_disk(2).is_full = true;

@@ -129,6 +129,11 @@ impl RolloutQueue {
         Some(self.find_proposal(state.get_last_reserved().filter(|rollout| rollout.record.is_some())?)?.start_time)
     }
 
+    /// Returns when this leader started to prepare the version that is being prepared or activated.
+    pub(super) fn get_batch_start_time(&self, state: &State) -> Option<Duration> {
+        Some(self.find_proposal(state.get_last_reserved()?)?.start_time)
+    }
+
     /// Returns true while a change of the state makes the first rollout repeat its steps.
     pub(super) fn is_repeating(&self, state: &State) -> bool {
         let first = state.rollouts.first().filter(|rollout| rollout.record.is_none());
