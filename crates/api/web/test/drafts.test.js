@@ -91,7 +91,7 @@ for (const needsMerge of [false, true]) {
     const request = interceptRequest("rollouts");
     await clickButton("Roll out");
     const route = await request;
-    const version = await deployFiles({ ...files, "blocked.txt": "192.0.2.0/24\n198.51.100.0/24\n" });
+    const version = await deployFiles({ ...files, "blocked.txt": "192.0.2.0/24\n# 198.51.100.0/24\n" });
     await route.continue();
     assert.match(await page.innerText("#verdict .notice"), new RegExp(`^Version ${version} was committed after`));
     await waitForVersion(version);
@@ -101,6 +101,19 @@ for (const needsMerge of [false, true]) {
     assert.match(Object.values((await readNewestVersion()).source.files).join(), /198\.51[^]*in blocked/);
   });
 }
+
+test("a merge into the draft shows a conflict of effects before it keeps both edits", async () => {
+  const files = { ...editPolicy(/ {2}deny prefix in blocked.*\n/, ""), "blocked.txt": "192.0.2.0/24\n" };
+  await resetPolicy(files);
+  await editDraft("[10.0.0.0/8]", "blocked");
+  await waitForVersion(await deployFiles({ ...files, "blocked.txt": "192.0.2.0/24\n198.51.100.0/24\n" }));
+  await clickButton("Merge into the draft");
+  await waitForText("pre.notice.bad", "prefix 198.51.100.0/24");
+  await clickButton("Keep both edits, and correct the result");
+  await page.locator("#newer-versions").waitFor({ state: "hidden" });
+  await clickButton("Verify");
+  await waitForText("#verdict", "deny prefix in blocked");
+});
 
 test("an edit of a file that the merged policy does not use is refused", async () => {
   await resetPolicy(POLICY);
