@@ -416,3 +416,17 @@ fn import_replaces_the_rows_of_each_neighbor_in_a_file() {
         assert_eq!(std::fs::read_to_string(out.join("destinations.csv")).unwrap(), expected);
     }
 }
+
+#[test]
+fn extend_is_proved_on_the_weights_that_receive_yields() {
+    // Graceful shutdown gives the preference 0, and a sent route has it too.
+    for (shutdown_preference, status) in [("then set 0", 1), ("then set 60", 0)] {
+        let edit = |text: &str| {
+            let extend = "set 100\n  extend if route.preference > 50 then keep else set 900";
+            text.replace("set 100\n  extend keep", extend).replace("then set 0", shutdown_preference)
+        };
+        let directory = copy_example("external-neighbors", "policy.mr", edit);
+        let report = run_json(status, &[&"check", &directory.path().join("policy.mr")]);
+        assert_eq!(report["invariant"].as_array().unwrap().is_empty(), status == 1, "{report}");
+    }
+}

@@ -12,11 +12,11 @@ use std::cell::RefCell;
 
 /// The id and the name of the stage.
 pub const STAGE: ComponentId = 0;
-pub(crate) const STAGE_NAME: &str = "external stage";
+pub const STAGE_NAME: &str = "external stage";
 
 /// The values of the stage.
 pub const ANNOUNCED: Value = 0;
-pub(crate) const INSIDE: Value = 1;
+pub const INSIDE: Value = 1;
 pub(crate) const SENT: Value = 2;
 
 /// The way in which a route crosses a session with an external router.
@@ -106,7 +106,8 @@ impl Boundary {
         let generated = [
             guard(is_received, is_sent.clone()),
             guard(is_received, compare_stage(Comparison::NotEqual, ANNOUNCED)),
-            guard(is_sent, compare_stage(Comparison::Equal, SENT)),
+            // An internal router has no other stage, which the prover cannot know.
+            guard(&is_received.clone().negate(), compare_stage(Comparison::NotEqual, INSIDE)),
             guard(&is_session, Condition::test_membership(Operand::Link(self.closed), [1])),
         ];
         denials.extend(generated.map(|condition| Denial { condition, span: self.span }));

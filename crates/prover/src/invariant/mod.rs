@@ -8,7 +8,8 @@ mod verifier;
 
 use itertools::Itertools;
 use metaroute_policy::{
-    ABSENT, Comparison, ComponentId, ComponentKind, Condition, Domain, Operand, Program, Value, Weight,
+    ABSENT, Comparison, ComponentId, ComponentKind, Condition, Domain, INSIDE, Operand, Program, STAGE_NAME, Value,
+    Weight,
 };
 
 pub(crate) use inference::infer_invariant;
@@ -105,11 +106,20 @@ impl Invariant {
         self.clauses.iter().all(|clause| is_satisfied(clause, program, weight))
     }
 
-    /// Each clause as a condition of the policy language, sorted. It omits those about the levels of a `hierarchy`.
+    /// Each clause as a condition of the policy language, sorted. It omits those about the levels of a `hierarchy`, and with
+    /// `external` it describes only the routes of internal routers.
     pub fn format_clauses(&self, program: &Program) -> Vec<String> {
         let is_written =
             |(atom, _): &Literal| !program.components[atom.component].is_generated || atom.relation == Relation::Has;
-        let clauses = self.clauses.iter().filter(|clause| clause.iter().all(is_written)).cloned().collect();
+        let decide_stage = |&(atom, is_true): &Literal| {
+            let comparison = atom.get_comparison().filter(|_| program.components[atom.component].name == STAGE_NAME)?;
+            Some(comparison.evaluate(INSIDE, atom.value) == is_true)
+        };
+        let open =
+            self.clauses.iter().filter(|clause| clause.iter().all(|literal| decide_stage(literal) != Some(true)));
+        let clauses =
+            open.map(|clause| clause.iter().copied().filter(|literal| decide_stage(literal).is_none()).collect_vec());
+        let clauses = clauses.filter(|clause| clause.iter().all(is_written)).unique().collect();
         Self { clauses }.format_with_names(program, |id| program.components[id].name.clone())
     }
 
