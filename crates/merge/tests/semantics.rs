@@ -380,6 +380,19 @@ fn edits_of_components_merge_unless_one_is_lost() {
 }
 
 #[test]
+fn rules_that_need_generated_components_merge() {
+    let template = "let s = sequence(router.a, max_length = 9) { originate [router.a]  extend prepend n.a } \
+                    policy p = filter(lex(h, s)) { $1 deny RULE $2 }";
+    for rule in ["false", "route.s first == 7 deny route.s last == 8"] {
+        assert_insertions(
+            &template.replace("RULE", rule),
+            ["deny route.s first == 1", "deny route.s last == 2"],
+            false,
+        );
+    }
+}
+
+#[test]
 fn the_network_excludes_combinations_that_no_link_has() {
     let routers = "name,a,b,c\nu,1,1,0\nv,2,2,0";
     let network = Network::from_csv(routers, "router,neighbor,d,r\nu,v,5,peer", "prefix,router").unwrap();

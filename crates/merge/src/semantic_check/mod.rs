@@ -125,10 +125,13 @@ fn find_violation<'a>(
     network: Option<&'a Network>,
     scope: Scope,
 ) -> Result<Option<Violation<'a>>, BudgetExceeded> {
-    // A generated component follows from the others.
+    // A generated component comes and goes with its uses, so it counts only if all versions have it.
+    let is_common =
+        |name: &str| versions.iter().all(|version| version.program.components.iter().any(|other| other.name == name));
     let [base, local, deployed, merged] = versions.map(|version| {
-        let declared = version.program.components.iter().filter(|component| !component.is_generated);
-        declared.map(|component| &*component.name).collect_vec()
+        let compared =
+            version.program.components.iter().filter(|component| !component.is_generated || is_common(&component.name));
+        compared.map(|component| &*component.name).collect_vec()
     });
     let names = [&base, &local, &deployed, &merged].into_iter().flatten().copied().unique().collect_vec();
     if merge_value([base, local, deployed]) != Some(merged) {
