@@ -31,10 +31,12 @@ class FaultState:
     down_nodes: set[str]
     cut_pairs: set[tuple[str, str]]
     is_cut_one_way: bool = False
-    # The workers that the leader can prove to be stopped, that an operator has marked so, or that a standby replaces.
+    # The workers that the leader can prove to be stopped, or that an operator has marked so.
     stopped_workers: set[str] = field(default_factory=set)
     full_disk_nodes: set[str] = field(default_factory=set)
     throttled_nodes: set[str] = field(default_factory=set)
+    # The workers that a standby replaces, whether they run or are paused.
+    replaced_workers: set[str] = field(default_factory=set)
 
 
 def find_free_port() -> int:
@@ -57,6 +59,7 @@ class Cluster:
         self.slow_disk_nodes: set[str] = set()
         self.delayed_fsync_count = 0
         self.marked_workers: set[str] = set()
+        self.replaced_workers: set[str] = set()
         self.cut_pairs: set[tuple[str, str]] = set()
         self.is_cut_one_way = False
         # The first node that logs this text is paused at once.
@@ -84,6 +87,7 @@ class Cluster:
             killed_workers | self.marked_workers,
             self.full_disk_nodes,
             self.throttled_nodes | self.slow_disk_nodes,
+            self.replaced_workers,
         )
 
     def build_command(self, host: str, *arguments: object) -> list[str]:
@@ -226,6 +230,7 @@ class Cluster:
             self._namespaces.restore_packets()
         self.cut_pairs.clear()
         self.marked_workers.clear()
+        self.replaced_workers.clear()
         self.is_cut_one_way = False
         for node in sorted(self.paused_nodes):
             self.resume_node(node)

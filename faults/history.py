@@ -42,7 +42,7 @@ class Interval:
     faulty_nodes: list[str] = field(default_factory=list)
     # Workers that no quorum of controllers can reach, even through peers, or prove to be stopped.
     isolated_workers: list[str] = field(default_factory=list)
-    # Workers that run although they are marked as stopped, so that rollouts skip them.
+    # Workers that run although they are marked as stopped or replaced, so that rollouts skip them.
     skipped_workers: list[str] = field(default_factory=list)
     full_disk_workers: list[str] = field(default_factory=list)
     is_one_way: bool = False

@@ -199,7 +199,7 @@ class Injector:
         cluster.cut_connections([worker], [standby, *(node for node in cluster.list_nodes() if node != worker)])
         if is_paused := self._generator.random() < 0.5:
             cluster.pause_node(worker)
-        cluster.marked_workers.add(worker)
+        cluster.replaced_workers.add(worker)
         monitor.begin_interval(f"standby: cut {worker} (paused: {is_paused})", expects_convergence=False)
         deadline = time.monotonic() + REPLACEMENT_SECONDS
         while not any(node["id"] == standby and node["routers"] for node in monitor.refresh_status()):

@@ -44,7 +44,7 @@ def create_interval(
         cut_pairs=sorted(list(pair) for pair in faults.cut_pairs if workers.issuperset(pair)),
         faulty_nodes=sorted(nodes - healthy),
         isolated_workers=sorted(workers - controlled - (faults.stopped_workers - running)),
-        skipped_workers=sorted(faults.stopped_workers & running),
+        skipped_workers=sorted((faults.stopped_workers & running) | faults.replaced_workers),
         full_disk_workers=sorted(workers & faults.full_disk_nodes),
         is_one_way=faults.is_cut_one_way,
         is_partial=any(side.issuperset(pair) for side in sides for pair in faults.cut_pairs),

@@ -199,6 +199,29 @@ test("a rollout that stays committed is not shown as deployed", async () => {
   assert.equal(await page.textContent("#refusals"), "");
 });
 
+test("the banner names faulty and replaced workers, the standbys, and why rollouts are blocked", async () => {
+  // A replacement takes 20 s and needs standbys, so the test edits the response.
+  const status = await cluster.runCommand("status");
+  status.fleet = {
+    standby_count: 3,
+    available_standby_count: 1,
+    is_partitioned: false,
+    rollout_blocker: "cannot reach worker-2: a standby is taking over",
+    faulty_workers: [
+      { id: "worker-1", fault: "restarting", is_host: false, successor: null },
+      { id: "worker-2", fault: "silent", is_host: true, successor: "worker-8" },
+    ],
+    replacements: [{ time: "2027-01-10T12:00:00Z", worker: "worker-1", successor: "worker-7", fault: "restarting" }],
+  };
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await waitForText(
+    "#outage",
+    /worker-1 is restarting, and worker-7 has replaced it\. worker-2 is silent, and worker-8/,
+  );
+  await waitForText("#outage", /1 of 3 standbys are available.*Rollouts are blocked: cannot reach worker-2/);
+  await page.unroute("**/v1/status");
+});
+
 test("a lookup and a check that fail in an outage are repeated after it", async () => {
   await page.context().setOffline(true);
   await explainRoute("edge0", "10.0.4.1");
@@ -275,27 +298,4 @@ test("without a quorum or the serving controller, the page gives the cause, the 
   await waitForText("#alert", "The state of the other controllers is unknown");
   assert.doesNotMatch(await page.innerText("#alert"), /no change is possible/);
   assert.equal(await page.locator("#alert a").count(), 2);
-});
-
-test("the banner names faulty and replaced workers, the standbys, and why rollouts are blocked", async () => {
-  // A replacement takes 20 s and needs standbys, so the test edits the response.
-  const status = await cluster.runCommand("status");
-  status.fleet = {
-    standby_count: 3,
-    available_standby_count: 1,
-    is_partitioned: false,
-    rollout_blocker: "cannot reach worker-2: a standby is taking over",
-    faulty_workers: [
-      { id: "worker-1", fault: "restarting", is_host: false, successor: null },
-      { id: "worker-2", fault: "silent", is_host: true, successor: "worker-8" },
-    ],
-    replacements: [{ time: "2027-01-10T12:00:00Z", worker: "worker-1", successor: "worker-7", fault: "restarting" }],
-  };
-  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
-  await waitForText(
-    "#outage",
-    /worker-1 is restarting, and worker-7 has replaced it\. worker-2 is silent, and worker-8/,
-  );
-  await waitForText("#outage", /1 of 3 standbys are available.*Rollouts are blocked: cannot reach worker-2/);
-  await page.unroute("**/v1/status");
 });
