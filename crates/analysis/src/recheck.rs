@@ -72,6 +72,8 @@ impl Rechecker {
             .filter(|&id| cached.iter().any(|cached| cached.get_class(id).is_some()));
         let destinations = changed.chain(rotating).sorted_unstable().dedup().collect_vec();
         let mismatch = match part.map(|_| select_policy(base)) {
+            // A run from empty tables first learns a schedule and reads all prefix lists.
+            None if destinations.is_empty() => None,
             None => find_mismatch(&Simulation::converge(base.model().clone(), &destinations, progress), cached),
             // The model of `base` may have been derived from another.
             Some(Some(policy)) => {
