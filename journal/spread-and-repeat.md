@@ -37,6 +37,14 @@ follows the inventory.
 An output cannot be divided, so a share is complete only with its own result or with those of all its parts. In the seeded simulator, with 8 workers and
 tasks of 100 ms, a burst of 20 takes 2 s. It stays under 3 s with one worker dead, paused, or at a sixth of its speed, which alone would need 12 s.
 
+With real processes (6 workers of one thread, 6,000 routers, one run each on a shared machine), the slowest of 20 verdicts took these seconds. The new binary also has the faster compiler,
+kernel and comparison, so compare each row with its own first column:
+
+| | no fault | one worker at a sixth of its speed | the next burst | one worker paused |
+|---|--:|--:|--:|--:|
+| 0.6.0 | 8.3 | 41.9 | 39.6 | 20.0 |
+| with repetition | 2.3 | 2.8 | 2.1 | 3.2, with the slow one still excluded |
+
 At first a repetition was an ordinary task on an idle worker. On 136 machines the leader fed a burst over 2 s, so workers were often idle for a moment, and
 the next verdict then waited behind a repetition. Optional repetitions now have their own threads at low priority.
 
@@ -59,7 +67,8 @@ verdict has at most 255 results unless it is wide or late.
 ## Rechecks
 
 Rechecking only the changed classes and an eighth of the rest still took 4.3 s on each of 136 workers after a small rollout, because each built a new model. That is now done once a
-minute. The cost is that a change which `Difference` misses is found within 8 minutes instead of seconds.
+minute, and takes 1.3 s in `benchmark_bases`. The recheck of a version takes 5 ms on a worker with no changed table, and otherwise about 0.6 s.
+The cost is that a change which `Difference` misses is found within 8 minutes instead of seconds.
 
 ## Overload
 
@@ -88,5 +97,6 @@ In that burst the leader started the last job after 2.2 s, and a worker's jobs t
 
 ## What remains
 
-Beside a feed of routes, each new epoch costs a worker 500 to 900 ms at the target size (`benchmark_bases` on a busy machine, before the stable layout). Most of it builds the owners of all
-prefixes and derives the model again.
+Beside a feed of routes, each new epoch costs a worker 480 to 690 ms at the target size (`benchmark_bases`), against about 50 without events. It was 500 to 940 before the
+stable layout, on a busier machine, so that change gained little by itself. The comparison takes 220 ms, the base 130 and the model 105. From reading the code, they build the owners of all
+prefixes and partition the classes again.
