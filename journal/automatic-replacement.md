@@ -60,20 +60,23 @@ One run each, on a 32-core machine whose load was between 100 and 250, so CPU ti
 | | 0.6.0 | now |
 |---|--:|--:|
 | leader, idle, 400 workers (cores) | 0.20 | 0.07 |
-| leader, 10 rollouts on those workers (CPU seconds) | 4.0 | 2.5 |
+| leader, idle, 1,000 workers (cores; load about 30) | not measured | 0.18 |
+| leader, 10 rollouts on 400 workers (CPU seconds) | 4.0 | 2.5 |
+| the same on 1,000 workers | not measured | 6.9 |
 | a paused host among 40 workers, until a rollout is deployed and the audit is complete | never | 21 s |
 | the same with 6,000 routers and the BGP workload on 4 hosts | never | 30 s |
 | a host that runs a tenth of the time, until it is named slow; replaced | never | 27 s; 43 s |
 
 Half of the idle leader's remaining time is in the kernel, for one status and one directive each second for each worker.
-A tree of heartbeats would remove that, and was not built: 1,000 workers extrapolate to 0.18 of a core.
+A tree of heartbeats would remove that, and was not built. These clusters had the small network, so 32 workers hosted routers.
 
 ## Rolling restarts
 
 With 6,000 routers on 4 hosts, restarting each worker as soon as the network had converged made one rollout take 39 s instead of 1.5.
 The prepared table continues from the active one, so it needs a moment between two convergences, and never got one. With more hosts
 it would be refused. Now a host that restarts during a late prepare counts as stopped until the rollout ends. Deferring every return was
-rejected: a rollout that skips a host loses the comparison with the dry run's digest.
+rejected: a rollout that skips a host loses the comparison with the dry run's digest. A second run took at most 6.7 s, but it also had
+faster routing and less load, so the gain of this rule by itself is not measured.
 
 ## Preparing during the dry run: not built
 
