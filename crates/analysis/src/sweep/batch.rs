@@ -120,10 +120,15 @@ impl<'a> Sweep<'a> {
                 failure.loads[index] = traffic.move_flows(&sides[index]);
             }
             failure.exempt_rates = differing_flows.sum_exempt_rates(&traffic);
-            difference.iter().for_each(|difference| difference.discard_equal_effects(&mut sides));
+            let groups = match &difference {
+                Some(difference) => {
+                    difference.discard_equal_effects(&mut sides).into_iter().map(|index| &batch[index]).collect()
+                }
+                None => batch.iter().collect_vec(),
+            };
             let is_judged = !self.has_only_loads && sides.iter().any(FailedSide::has_effect);
             if is_judged {
-                self.judge_routes(&sides, batch, &mut checker, &mut failure);
+                self.judge_routes(&sides, &groups, &mut checker, &mut failure);
             }
             if is_judged || failure.loads != <[LoadChange; 2]>::default() {
                 output.failures.insert(index, failure);
@@ -135,7 +140,7 @@ impl<'a> Sweep<'a> {
     fn judge_routes(
         &self,
         sides: &[FailedSide],
-        batch: &[Group],
+        groups: &[&Group],
         checker: &mut PathChecker,
         output: &mut FailureOutput,
     ) {
@@ -143,7 +148,7 @@ impl<'a> Sweep<'a> {
         checker.apply_failure(sides);
         let is_affected =
             |group: &&Group| sides.iter().enumerate().any(|(index, side)| side.affects_class(group.get_class(index)));
-        for group in batch.iter().filter(is_affected) {
+        for group in groups.iter().copied().filter(is_affected) {
             routes::count_losses(judged_sides, group, output);
             let difference_count = match sides {
                 [side, base] => routes::count_differences([side, base], group, output),

@@ -57,12 +57,14 @@ impl IntactDifference {
         batch.iter().map(compare_group).collect::<Option<_>>().map(Self)
     }
 
-    /// Makes `sides` forget the effect of their failure on the groups in which it cannot make them differ otherwise.
-    pub(super) fn discard_equal_effects(&self, sides: &mut [FailedSide]) {
-        let groups = self.0.iter().filter(|group| group.may_change(sides)).collect_vec();
-        for (index, side) in sides.iter_mut().enumerate() {
-            side.retain_classes(groups.iter().map(|group| group.classes[index]));
+    /// Returns the indexes of the groups in which the failure of `sides` may make them differ otherwise. `sides` forget its
+    /// effect on the tables that none of those uses. No other group may be judged: it can share a table with a returned one.
+    pub(super) fn discard_equal_effects(&self, sides: &mut [FailedSide]) -> Vec<usize> {
+        let group_indexes = self.0.iter().positions(|group| group.may_change(sides)).collect_vec();
+        for (side_index, side) in sides.iter_mut().enumerate() {
+            side.retain_classes(group_indexes.iter().map(|&index| self.0[index].classes[side_index]));
         }
+        group_indexes
     }
 }
 

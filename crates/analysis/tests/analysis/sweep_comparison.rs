@@ -245,6 +245,18 @@ fn relieving_one_link_does_not_hide_the_overload_of_another() {
 }
 
 #[test]
+fn equal_loss_of_an_unedited_prefix_is_not_reported() {
+    // Both prefixes share a table only in the version without the rule. `d` loses both if `a d` fails, in either version.
+    let network = create_network("a,b,1,9\na,c,1,9\nc,b,1,9\na,d,1,9", "10.0.0.0/8,b\n11.0.0.0/8,b", "a,10.0.0.0/8,1");
+    let rule = r#"deny router.name == "a" and neighbor.name == "b" and prefix in [10.0.0.0/8]"#;
+    for rules in [[rule, "deny false"], ["deny false", rule]] {
+        let failures = compare_rules(&network, rules, "reachable");
+        assert_eq!(failures.iter().find(|failure| failure.name == "a d"), None);
+        assert!(failures.iter().any(|failure| failure.name == "a c"));
+    }
+}
+
+#[test]
 fn max_increase_is_checked_under_each_failure() {
     for (limit, expected) in [(795, Some(796)), (796, None)] {
         let assertion = format!("max-increase delay_us {limit}");
