@@ -17,12 +17,10 @@ from faults.history import History, Interval, Json, Operation
 from faults.remote.conflicts import predict_conflict
 from faults.remote.load import NO_EDIT_REASON, is_refused_for_assertion, list_accepted_changes
 from faults.remote.samples import get_state_key
-from faults.remote.sources import can_conflict
+from faults.remote.sources import EFFECT_CONFLICT_PATTERN, can_conflict, can_have_conflicting_effects
 
 # A request that spans an outage must finish in any period of this length in which a version can commit.
 COMPLETION_LIMIT_SECONDS = 30
-# Such a conflict can be between edits of any two files.
-SEMANTIC_CONFLICT_REASON = ", the merge "
 
 
 def find_convergence_time(history: History, interval: Interval, observers: list[str]) -> float | None:
@@ -146,8 +144,8 @@ def is_refusal_predicted(history: History, refusal: Operation) -> bool:
         first_attempt = map_serials_to_first_attempts(history).get(serial, refusal)
         deadline = first_attempt.start + first_attempt.request["timeout"]
         return refusal.end >= deadline and is_blocked_by_outage(history, first_attempt.start, deadline)
-    if CONFLICT_REASON in reason and SEMANTIC_CONFLICT_REASON in reason:
-        return any(predict_conflict(*pair) is not False for pair in list_span_pairs(history, refusal))
+    if CONFLICT_REASON in reason and (conflict := EFFECT_CONFLICT_PATTERN.search(reason)):
+        return any(can_have_conflicting_effects(*pair, conflict) for pair in list_span_pairs(history, refusal))
     if CONFLICT_REASON in reason:
         return any(can_conflict(*pair) for pair in list_span_pairs(history, refusal))
     if is_refused_for_assertion(refusal.reply):

@@ -1,5 +1,6 @@
 """A model of a policy in many files as sets of records, which shares no code with the cluster's merge."""
 
+import ipaddress
 import itertools
 import json
 import operator
@@ -9,13 +10,19 @@ import subprocess
 from pathlib import Path
 
 from faults.history import Json
-from faults.remote.conflicts import describe_line_edit, predict_conflict
+from faults.remote.conflicts import describe_line_edit, predict_conflict, strip_comment
 
 # A file's path, and one of its lines or of the entries of a bgpq4 list.
 Record = tuple[str, str]
 # The columns that form a record of an RPKI export. The cluster stores only these.
 RPKI_HEADER = "ASN,IP Prefix,Max Length"
 FILE_NAME_PATTERN = re.compile(r'(?<=["/])([^"/]+\.\w+)"')
+PREFIX_PATTERN = re.compile(r"[0-9a-fA-F]*[.:][0-9a-fA-F.:]+/\d+")
+# The file of each side and the prefix, if any, in the reason for a conflict of effects.
+EFFECT_CONFLICT_PATTERN = re.compile(
+    r"  yours:  (?P<local_path>[^:]+):.*\n  theirs: (?P<deployed_path>[^:]+):.*\n"
+    r"  For (?:`.+` of )?a route(?: with prefix (?P<prefix>[^,]+))?.*, the merge "
+)
 
 
 def list_sources(directory: Path) -> list[Path]:
@@ -57,6 +64,16 @@ def count_equal_lines(first: list[str], second: list[str]) -> int:
     return sum(itertools.takewhile(bool, map(operator.eq, first, second)))
 
 
+def list_affected_prefixes(path: Path, before: list[str], after: list[str]) -> list[str] | None:
+    """Returns the prefixes outside which replacing the lines `before` by `after` has no effect, or None if unknown."""
+    if path.suffix == ".mr":
+        old, new = ("".join("".join(map(strip_comment, lines)).split()) for lines in (before, after))
+        return [] if old == new else None
+    records = filter(None, map(strip_comment, set(before) ^ set(after)))
+    prefixes = [PREFIX_PATTERN.findall(record.replace("\\", "")) for record in records]
+    return sorted(itertools.chain(*prefixes)) if all(prefixes) else None
+
+
 def list_changed_spans(old: Path, new: Path) -> list[Json]:
     """Returns for each changed file the range of lines of `old` from its first change to its last."""
     spans = []
@@ -71,6 +88,8 @@ def list_changed_spans(old: Path, new: Path) -> list[Json]:
         span = {"path": str(path), "start": start, "end": len(before) - suffix_length, "is_new": not before}
         span["has_branch"] = bool(re.search(r"\bif\b", f"{removed}\n{added}"))
         span["removed_files"] = sorted({*FILE_NAME_PATTERN.findall(removed)} - {*FILE_NAME_PATTERN.findall(added)})
+        changed_lines = (lines[start : len(lines) - suffix_length] for lines in (before, after))
+        span["affected_prefixes"] = list_affected_prefixes(path, *changed_lines)
         if path.suffix == ".mr" and before:
             added_lines = after[start : len(after) - suffix_length]
             span["line_edit"] = describe_line_edit(before, start, len(before) - suffix_length, added_lines)
@@ -90,6 +109,25 @@ def can_conflict(first: Json, second: Json) -> bool:
         return bool(first["is_new"])  # Edits of a set of records always merge, unless both sides create it.
     is_adjacent = first["start"] <= second["end"] and second["start"] <= first["end"]
     return bool(is_adjacent or (first["has_branch"] and second["has_branch"]))
+
+
+def can_affect_prefix(span: Json, prefix: str | None) -> bool:
+    if span["affected_prefixes"] is None:
+        return True
+    if prefix is None:
+        return False
+    route = ipaddress.ip_network(prefix)
+    blocks = (ipaddress.ip_network(block, strict=False) for block in span["affected_prefixes"])
+    return any(block.prefixlen <= route.prefixlen and block.overlaps(route) for block in blocks)
+
+
+def can_have_conflicting_effects(local: Json, deployed: Json, conflict: re.Match[str]) -> bool:
+    """Whether these are the two spans that `conflict` names, and both can affect its route."""
+    return (
+        (local["path"], deployed["path"]) == conflict.group("local_path", "deployed_path")
+        and predict_conflict(local, deployed) is not False
+        and all(can_affect_prefix(span, conflict["prefix"]) for span in (local, deployed))
+    )
 
 
 def merge_edit(base: Path, edited: Path, target: Path) -> bool:

@@ -3,6 +3,7 @@
 import tempfile
 import unittest
 from pathlib import Path
+from typing import ClassVar
 
 from faults.history import History, Interval, Operation
 from faults.remote import checks
@@ -212,6 +213,51 @@ policy main = filter(cost) {
         for template, before in (('deny router.name == "{}"', "  deny"), ('router.name == "{}" or', "  false")):
             edits = (self.insert_line(template.format(name), before) for name in "cd")
             self.assertEqual(self.list_permitted_states(*edits), ["passed"])
+
+
+class EffectConflictTest(HistoryTest):
+    BASE: ClassVar = {
+        "drains.mr": 'let drained = ["a"]\n',
+        "main.mr": "let cost = add 1\n",
+        "bogons.txt": "10.9.0.0/16\n",
+        "irr.json": '{"NN": [\n{ "prefix": "10.8.0.0\\/16", "exact": true }\n]}\n',
+    }
+    DRAIN = ("drains.mr", '"a"', '"a", "b"')
+    BOGON = ("bogons.txt", "\n", "\n10.1.0.0/16\n")
+    IRR_ENTRY = ("irr.json", "[\n", '[\n{ "prefix": "10.2.0.0\\/16", "exact": true },\n')
+
+    def is_permitted(self, local: tuple[str, ...], deployed: tuple[str, ...], prefix: str, blamed: str = "") -> bool:
+        """Judges a conflict for `prefix`. Each edit is a file's name, a text in it and its replacement."""
+        self.history.operations, self.rollout.reply["reason"] = [self.rollout, self.refusal], None
+        for change, (name, old_text, new_text) in ((self.refusal, local), (self.rollout, deployed)):
+            with tempfile.TemporaryDirectory() as old, tempfile.TemporaryDirectory() as new:
+                Path(old, name).write_text(self.BASE[name])
+                Path(new, name).write_text(self.BASE[name].replace(old_text, new_text, 1))
+                spans = list_changed_spans(Path(old), Path(new))
+            change.request["edit"] = "edit"
+            self.add_operation("edit", 50, {"spans": spans, "records": []}, serial=change.request["serial"])
+        self.refusal.reply["reason"] = (
+            f"the edit of version 1 cannot be merged.\n  yours:  {local[0]}:1: x\n"
+            f"  theirs: {blamed or deployed[0]}:1: y\n"
+            f"  For `cost` of a route with prefix {prefix}, link.a = 1, the base runs `keep`, the merge runs `add 1`."
+        )
+        return not list(checks.check_verdicts(self.history, None))
+
+    def test_route_is_within_the_changed_records(self) -> None:
+        for edit, prefix in ((self.BOGON, "10.1.5.0/24"), (self.IRR_ENTRY, "10.2.0.0/16")):
+            self.assertTrue(self.is_permitted(edit, self.DRAIN, prefix))
+            self.assertTrue(self.is_permitted(self.DRAIN, edit, prefix))
+            self.assertFalse(self.is_permitted(self.BOGON, self.IRR_ENTRY, prefix))
+            for other_prefix in ("10.9.0.0/16", "10.0.0.0/8", "::/0"):
+                self.assertFalse(self.is_permitted(edit, self.DRAIN, other_prefix))
+
+    def test_comment_has_no_effect(self) -> None:
+        self.assertTrue(self.is_permitted(("main.mr", "1", "2"), self.DRAIN, "10.9.0.0/16"))
+        for name in ("main.mr", "bogons.txt"):
+            self.assertFalse(self.is_permitted((name, "\n", "\n# 10.9.0.0/16\n"), self.DRAIN, "10.9.0.0/16"))
+
+    def test_named_file_has_a_committed_edit(self) -> None:
+        self.assertFalse(self.is_permitted(self.BOGON, self.DRAIN, "10.1.0.0/16", blamed="main.mr"))
 
 
 class SourcesTest(unittest.TestCase):
