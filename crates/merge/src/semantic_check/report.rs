@@ -9,10 +9,11 @@ use crate::source_diff::abbreviate_text;
 use crate::{ChangeSet, ChangedLine, ItemDiff};
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_policy::Location;
+use metaroute_policy::{Location, Value};
 use std::fmt;
 
 const VERSION_NAMES: [&str; 4] = ["the base", "yours", "theirs", "the merge"];
+const MAX_LISTED_VALUE_COUNT: usize = 4;
 
 /// Two edits whose texts merge, but not their effects.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,8 +53,8 @@ pub(super) enum Violation<'a> {
 #[derive(Default)]
 struct Evidence {
     prefix: Option<IpNet>,
-    /// The attributes that must have one value, and that value.
-    values: Vec<(String, String)>,
+    /// The attributes that must have one of some listed values, and the first of those values.
+    values: Vec<(String, Vec<String>)>,
     /// By version: the actions and `deny` rules that apply.
     locations: [Vec<Location>; 4],
 }
@@ -84,13 +85,19 @@ impl Evidence {
         let merged = &versions[MERGED];
         let values = merged.list_operands().filter_map(|(operand, name)| {
             let ranges = input.assumptions.domains[&merged.get_variable(operand)].ranges();
-            let value = ranges.iter().all(|(first, last)| first == last).then_some(ranges[0].0)?;
-            let mut symbols = versions.iter().flat_map(|version| &version.program.symbols);
-            let text = match merged.has_symbols(operand) {
-                true => symbols.find(|symbol| compute_symbol_key(symbol) == value)?.clone(),
-                false => value.to_string(),
+            let is_restricted = !merged.compute_domain(operand).is_subset(&ranges.iter().copied().collect());
+            if !is_restricted || ranges.iter().any(|(first, last)| first != last) {
+                return None;
+            }
+            let format_value = |&(value, _): &(Value, Value)| {
+                let mut symbols = versions.iter().flat_map(|version| &version.program.symbols);
+                match merged.has_symbols(operand) {
+                    true => symbols.find(|symbol| compute_symbol_key(symbol) == value).cloned(),
+                    false => Some(value.to_string()),
+                }
             };
-            (!merged.compute_domain(operand).is_subset(&ranges.iter().copied().collect())).then_some((name, text))
+            let texts = ranges.iter().filter_map(format_value).take(MAX_LISTED_VALUE_COUNT + 1).sorted().collect_vec();
+            (!texts.is_empty()).then_some((name, texts))
         });
         let locations = std::array::from_fn(|version| {
             let spans = steps[version]
@@ -102,7 +109,13 @@ impl Evidence {
     }
 
     fn describe_route(&self, component: Option<&str>, steps: &[Vec<Step>; 4]) -> String {
-        let values = self.values.iter().map(|(name, value)| format!("{name} = {value}"));
+        let values = self.values.iter().map(|(name, texts)| match &texts[..] {
+            [text] => format!("{name} = {text}"),
+            _ if texts.len() > MAX_LISTED_VALUE_COUNT => {
+                format!("{name} in [{}, ...]", texts[..MAX_LISTED_VALUE_COUNT].join(", "))
+            }
+            _ => format!("{name} in [{}]", texts.join(", ")),
+        });
         let route = self.prefix.map(|prefix| format!("prefix {prefix}")).into_iter().chain(values).join(", ");
         let describe_version = |version: usize| {
             let actions = self.locations[version]
@@ -150,8 +163,8 @@ impl Evidence {
             text.split(|character: char| !character.is_alphanumeric() && !"_-.:/".contains(character)).collect_vec();
         let has_prefix =
             |prefix: &IpNet| words.iter().any(|word| word.parse().is_ok_and(|block: IpNet| block.contains(prefix)));
-        let has_value =
-            |(_, value): &&(String, String)| words.iter().any(|word| word == value || word.replace('_', "") == *value);
+        let is_named = |value: &String| words.iter().any(|word| word == value || word.replace('_', "") == *value);
+        let has_value = |(_, values): &&(String, Vec<String>)| values.iter().any(is_named);
         usize::from(self.prefix.as_ref().is_some_and(has_prefix)) + self.values.iter().filter(has_value).count()
     }
 }
