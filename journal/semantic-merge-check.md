@@ -31,7 +31,9 @@ The first idea was literal: wherever one side treats a route as the base does, t
 - It refuses a new `deny route.hops > 9` beside any removed `deny`: on their overlap the first side still prohibits, as the base does.
   So prohibiting rules are counted, and a side with more of them than the base wins. A move keeps the count, and conflicts.
 - If both sides remove a rule and one adds another, the count cannot tell a move from a coincidence. A `deny` rule that reads another
-  kind of input (attributes, prefix or route) than the removed one counts as new.
+  kind of input (attributes, prefix or route) than the removed one counted as new at first. That was wrong: a prefix filter that one
+  side replaced by an AS-path or neighbor filter hid the other side's removal. Now only a constant bound on a number or a length of
+  the route counts as new, because it names no prefix, AS or neighbor.
 - Without the network, the drain of a circuit overlaps the preference of every customer. The links are read only to refute a
   counterexample, or to prune a long search.
 - Independent rules would give 2^k combinations. Rules with the same effect in the same versions are joined, steps without a common

@@ -171,18 +171,30 @@ fn a_removal_conflicts_with_a_move_of_what_it_removes() {
 }
 
 #[test]
-fn a_removal_by_both_sides_merges_with_a_rule_that_reads_something_else() {
+fn a_removal_conflicts_with_a_replacement_of_its_rule_by_any_rule_but_a_limit() {
+    let template = "let s = sequence(router.a, max_length = 9) { originate [router.a]  extend prepend n.a } \
+                    let t = tags(0..9, rank = none) { originate {}  extend keep } \
+                    let r = ranked(good, bad) { originate good  extend keep } \
+                    policy p = filter(lex(h, s, t, r)) { deny false @ }";
     for (old_rule, new_rule, is_conflict) in [
         ("prefix in [1::/16]", "route.h > 200", false),
-        ("prefix in [1::/16]", "n.a == 5", false),
+        ("n.a == 5", "route.h > 200", false),
+        ("route.h > 100", "route.h > 200", true),
+        ("n.a == 5 and route.h > 200", "route.h > 200", true),
+        ("prefix in [1::/16]", "route.s has 7", true),
+        ("prefix in [1::/16]", "route.s last == 7", true),
+        ("prefix in [1::/16]", "route.s last > 7", true),
+        ("prefix in [1::/16]", "route.t has 7", true),
+        ("prefix in [1::/16]", "route.r == bad", true),
+        ("prefix in [1::/16]", "n.a == 5", true),
         ("prefix in [1::/16]", "n.a == 5 and prefix in [::/0]", true),
+        ("route.s has 7", "prefix in [1::/16]", true),
         ("n.name == \"a\"", "n.a == 5", true),
     ] {
-        assert_conflict(
-            FILTER,
-            [&format!("deny false deny {old_rule} }}"), "deny false }", &format!("deny false deny {new_rule} }}")],
-            is_conflict,
-        );
+        let [old_rule, new_rule] = [old_rule, new_rule].map(|condition| format!("deny {condition}"));
+        assert_conflict(template, [&old_rule, "", &new_rule], is_conflict);
+        // A rule beside the old one replaces nothing.
+        assert_conflict(template, [&old_rule, "", &format!("{old_rule} {new_rule}")], false);
     }
 }
 
@@ -197,6 +209,56 @@ fn a_conflict_shows_a_route_and_the_lines_that_concern_it() {
     let expected = "  yours:  a.mr:3: let a = [9::/16, 1::/16]\n  theirs: b.txt:3: 1:5::/32\n  For `h` of a route with prefix 1:5::/32, \
         neighbor.a = 7, the base runs none of the changed actions, yours runs `add 100`, theirs runs `add 1`, the merge runs `add 100`.";
     assert_eq!(find_conflict([base, &local, &deployed], None).unwrap(), expected);
+}
+
+#[test]
+fn a_conflict_lists_the_values_that_an_attribute_of_its_route_can_have() {
+    let base = "let x = if is_drained then add 9 else add 1 let is_drained = false";
+    let drain = "router.name in [\"u\", \"v\"] and n.name in [\"u\", \"v\"]";
+    let conflict = find_conflict([base, &base.replace("false", drain), &base.replace("add 1", "add 2")], None).unwrap();
+    assert!(conflict.contains("router.name in [u, v], neighbor.name in [u, v], the base"), "{conflict}");
+}
+
+#[test]
+fn an_edit_that_both_sides_made_merges_with_edits_for_other_routes() {
+    for parts in [
+        [
+            "deny prefix in [1::/16] deny n.a == 1 and prefix in [::/0] }",
+            "deny n.a == 1 and prefix in [::/0] }",
+            "deny n.a == 1 and prefix in [::/0, 10.0.0.0/8] }",
+        ],
+        [
+            "deny prefix in a deny n.a == 1 and prefix in b } let a = [1::/16, 2::/16] let b = [3::/16]",
+            "deny prefix in a deny n.a == 1 and prefix in b } let a = [2::/16] let b = [3::/16, 1::/16]",
+            "deny prefix in a deny n.a == 1 and prefix in b } let a = [2::/16] let b = [3::/16, 1::/16, 4::/16]",
+        ],
+        [
+            "deny false deny router.b == 2 and prefix in [1::/16] } let x = add 1",
+            "deny false } let x = add 1",
+            "deny false } let x = if n.b == 2 then add 9 else add 1",
+        ],
+        [
+            "deny prefix in [1::/16] }",
+            "deny prefix in [1::/16, 4::/16 le 24] }",
+            "deny prefix in [4::/16 le 24, 1::/16] }",
+        ],
+        [
+            "deny prefix in prefixes(\"l.txt\") }|l.txt|9::/16\n",
+            "deny prefix in [1::/16] deny prefix in prefixes(\"l.txt\") }|l.txt|# Tuesday\n2::/16\n3::/16\n9::/16\n",
+            "deny prefix in prefixes(\"l.txt\") deny prefix in [1::/16] }|l.txt|# Monday\n9::/16\n2::/16\n",
+        ],
+    ] {
+        assert_conflict(FILTER, parts, false);
+    }
+}
+
+#[test]
+fn a_removal_from_a_negated_list_conflicts_if_it_takes_the_routes_of_the_other_edit() {
+    let base = "let x = if not prefix in a then add 100 else if prefix in b then add 1 else keep \
+                let a = [9::/16, 1::/16] let b = [8::/16]";
+    for (prefix, is_conflict) in [("1:5::/32", true), ("9:5::/32", false)] {
+        assert_replacements(base, [(", 1::/16", ""), ("8::/16", &format!("8::/16, {prefix}"))], is_conflict);
+    }
 }
 
 #[test]

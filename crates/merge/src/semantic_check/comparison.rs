@@ -3,7 +3,7 @@
 use super::assumptions::Assumptions;
 use super::formula::{Formula, FormulaKind};
 use super::solver::{Budget, BudgetExceeded};
-use super::step::{Rule, Step, StepKind};
+use super::step::{ROUTE_LIMIT, Rule, Step, StepKind};
 use super::version::{PROHIBIT, Projection, compute_hash};
 use crate::conflict::{BASE, DEPLOYED, LOCAL, MERGED, merge_value};
 use foldhash::{HashMap, HashSet};
@@ -127,20 +127,17 @@ impl<'a> Comparison<'a> {
         counts.values().all(|&[base, local, deployed, merged]| match self.projection {
             // If the sides disagree, a new prohibition wins, and one that may replace that of the base does not.
             Projection::Prohibitions => {
-                (merged > 0) == (local.min(deployed) > 0 || local.max(deployed) > base || self.has_unrelated_denial())
+                (merged > 0) == (local.min(deployed) > 0 || local.max(deployed) > base || self.has_new_route_limit())
             }
             Projection::Operations if local.max(deployed) < base => are_sides_equal,
             Projection::Operations => merged + base == local + deployed || (local == deployed && merged == local),
         })
     }
 
-    /// Whether a side has a `deny` rule that reads nothing that those of the base do, and so is no new form of them.
-    fn has_unrelated_denial(&self) -> bool {
-        let base_inputs = self.steps[BASE].iter().fold(0, |inputs, step| inputs | step.get_inputs());
-        self.steps[LOCAL]
-            .iter()
-            .chain(&self.steps[DEPLOYED])
-            .any(|step| step.get_inputs() != 0 && step.get_inputs() & base_inputs == 0)
+    /// Whether a side has a `deny` rule that only limits the route, and so is no new form of rules of the base that do not read it.
+    fn has_new_route_limit(&self) -> bool {
+        self.steps[BASE].iter().all(|step| step.get_inputs() & ROUTE_LIMIT == 0)
+            && self.steps[LOCAL].iter().chain(&self.steps[DEPLOYED]).any(|step| step.get_inputs() == ROUTE_LIMIT)
     }
 
     /// Returns the hashes of the steps that all versions had, in the order of each.

@@ -5,28 +5,33 @@ use super::intervals::Intervals;
 use super::version::{KEEP, PROHIBIT, Projection, Version, compute_hash};
 use foldhash::HashSet;
 use itertools::Itertools;
-use metaroute_policy::{Action, Condition, Operand, Operation, Span};
+use metaroute_policy::{Action, Comparison, Component, ComponentKind, Condition, Operand, Operation, Program, Span};
 use std::rc::Rc;
 
 /// Stands for every assignment in a set of effects, because one replaces the result of another.
 const ASSIGNMENT: u64 = 2;
 
-/// A set of the attributes, the prefix and the route.
+/// A set of [`ROUTE_LIMIT`] and [`ATTRIBUTES_OR_PREFIX`].
 pub(super) type InputKinds = u8;
-const ATTRIBUTES: InputKinds = 1;
-const PREFIX: InputKinds = 2;
-const ROUTE: InputKinds = 4;
-const ALL_INPUTS: InputKinds = ATTRIBUTES | PREFIX | ROUTE;
+/// A constant bound on a number or a length of the route, such as `route.hops > 200`. Any other condition on the route can
+/// identify the routes of a prefix or of a neighbor, and counts as [`ALL_INPUTS`].
+pub(super) const ROUTE_LIMIT: InputKinds = 1;
+const ATTRIBUTES_OR_PREFIX: InputKinds = 2;
+const ALL_INPUTS: InputKinds = ROUTE_LIMIT | ATTRIBUTES_OR_PREFIX;
 
-fn collect_inputs(condition: &Condition) -> InputKinds {
+fn collect_inputs(condition: &Condition, program: &Program) -> InputKinds {
     match condition {
-        Condition::Not(operand) => collect_inputs(operand),
+        Condition::Not(operand) => collect_inputs(operand, program),
         Condition::All(operands) | Condition::Any(operands) => {
-            operands.iter().fold(0, |inputs, operand| inputs | collect_inputs(operand))
+            operands.iter().fold(0, |inputs, operand| inputs | collect_inputs(operand, program))
         }
-        Condition::Compare(..) | Condition::In(..) => ATTRIBUTES,
-        Condition::PrefixIn(_) => PREFIX,
-        Condition::RouteCompare(.., Operand::Constant(_)) | Condition::RouteHas(_, Operand::Constant(_)) => ROUTE,
+        Condition::Compare(..) | Condition::In(..) | Condition::PrefixIn(_) => ATTRIBUTES_OR_PREFIX,
+        Condition::RouteCompare(_, Comparison::Equal | Comparison::NotEqual, _) => ALL_INPUTS,
+        Condition::RouteCompare(id, _, Operand::Constant(_)) => match &program.components[*id] {
+            Component { is_generated: true, .. }
+            | Component { kind: ComponentKind::Ranked(_) | ComponentKind::Tags { .. }, .. } => ALL_INPUTS,
+            _ => ROUTE_LIMIT,
+        },
         _ => ALL_INPUTS,
     }
 }
@@ -207,7 +212,7 @@ impl<'a> Converter<'a> {
             let kind = StepKind::Effect {
                 is_assignment: false,
                 span: Some(denial.span),
-                inputs: collect_inputs(&denial.condition),
+                inputs: collect_inputs(&denial.condition, &self.version.program),
             };
             self.push_rules(&denial.condition, Step { hash: PROHIBIT, kind }, &mut rules);
         }
