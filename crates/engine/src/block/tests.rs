@@ -1,7 +1,7 @@
-use super::Block;
+use super::{Block, WeightReferences};
 use crate::compile::PROHIBITED_KEY;
 use crate::recheck::recheck_table;
-use crate::simd::InstructionSet;
+use crate::simd::{InstructionSet, Word};
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT, PROHIBITED_SLOT};
 use crate::{Classes, LANE_COUNT, Model, Table, ViolationKind};
 use itertools::Itertools;
@@ -130,4 +130,34 @@ fn all_instruction_sets_give_the_same_tables() {
         });
         assert!(results.all_equal(), "{path:?}");
     }
+}
+
+/// Unless links change sets, an id has only enough bits for the distinct sets of a block.
+#[test]
+fn a_received_set_gets_no_new_id_if_no_link_changes_sets() {
+    let members = (0..100).join(", ");
+    let source = format!(
+        "attribute router.asn: 0..99
+        let origin_as = tags(router.asn, rank = none) {{ originate {{router.asn}}  extend keep }}
+        let hops = distance(max = 15) {{ originate 0  extend add 1 }}
+        policy test = filter(lex(hops, origin_as)) {{ deny router.asn == 1 and route.origin_as has any [{members}] }}"
+    );
+    let network = Network::from_csv(
+        &format!("name,asn\n{}", (0..100).map(|router| format!("n{router},{router}")).join("\n")),
+        &format!("router,neighbor\n{}", (1..100).map(|router| format!("n0,n{router}")).join("\n")),
+        &format!("prefix,router\n{}", (0..100).map(|router| format!("10.{router}.0.0/16,n{router}")).join("\n")),
+    );
+    let model = Model::new(Arc::new(compile(&Sources::from_text("test.mr", &source)).unwrap()), network.unwrap());
+    let model = model.unwrap();
+    assert!(!model.layout.changes_interned_sets);
+    let (block, node) =
+        (converge_first_block(&model, InstructionSet::list_supported()[0]), model.full_graph().get_node(0));
+    let (mut references, mut bytes, lanes) = (WeightReferences::default(), Vec::new(), block.used_lanes());
+    references.reset(&model);
+    block.encode_weights(&model, (node, lanes), &mut references, &mut bytes);
+    references.reset(&model);
+    block.decode_weights(&model, &mut &bytes[..], lanes, &mut references).unwrap();
+    let [bits] = model.layout.dynamic_sets[..] else { panic!("`origin_as` must be interned") };
+    let list_ids = |row: &[Word]| row[bits.word].0.map(|word| word & bits.mask);
+    assert_eq!(list_ids(&references.row), list_ids(block.get_routes(&model, node)));
 }

@@ -226,13 +226,19 @@ fn a_shard_that_fails_again_during_its_return_costs_no_second_repair() {
 
 #[test]
 fn shards_match_the_oracle_after_edits() {
-    for_each_seed(100, |seed| {
+    for_each_seed(200, |seed| {
         let mut edits = EditSequence::new(seed);
         let worker_count = edits.rng.random_range(2..=5);
         let mut driver = ShardDriver::new(create_model(&edits.policy, &edits.network), Arc::default(), worker_count);
         for _ in 0..8 {
             driver.model = create_model(&edits.policy, &edits.network);
-            driver.place_routers_by_name();
+            // With the second placement, an added or removed router moves others to another shard.
+            if seed % 2 == 0 {
+                driver.place_routers_by_name();
+            } else {
+                driver.owners =
+                    (0..edits.network.router_count() as u32).map(|router| router / 2 % worker_count).collect();
+            }
             driver.assert_convergence(&mut edits.rng);
             edits.apply_random_change();
         }
