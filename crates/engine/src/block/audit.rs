@@ -39,10 +39,23 @@ pub(super) struct Sums {
 }
 
 impl Block {
-    /// Returns the findings for each class.
+    /// Returns the findings for each class. Like the protocol, it skips the routes that the gates of `graph` refuse.
     pub(crate) fn audit(&mut self, model: &Model, graph: &Graph) -> Vec<Findings> {
+        self.run_audit(model, graph, true)
+    }
+
+    /// As [`Self::audit`], but slower: it also finds a route that only a wrong gate has refused.
+    pub(crate) fn audit_without_gates(&mut self, model: &Model, graph: &Graph) -> Vec<Findings> {
+        self.run_audit(model, graph, false)
+    }
+
+    fn run_audit(&mut self, model: &Model, graph: &Graph, uses_gates: bool) -> Vec<Findings> {
         let state = &mut self.state;
-        let sums = dispatch_kernel!(self, model, graph, |kernel| kernel.audit(&state.routes, &mut state.scratch));
+        let sums = dispatch_kernel!(self, model, graph, |kernel| {
+            let mut kernel = kernel;
+            kernel.uses_hints &= uses_gates;
+            kernel.audit(&state.routes, &mut state.scratch)
+        });
         let mut findings: Vec<_> = (sums.routed_counts.0.into_iter().zip(sums.hash_sums.0))
             .map(|(routed_count, hash_sum)| Findings { routed_count, hash_sum, violations: Vec::new() })
             .collect();

@@ -102,6 +102,7 @@ impl Shard {
 #[cfg(test)]
 mod tests {
     use super::{MIN_SCRUB_COUNT, SCRUB_DIVISOR};
+    use crate::gates::Gates;
     use crate::shard::sparse_masks::SparseMasks;
     use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardPlan, ShardRun, ShardSetup};
     use crate::{OpenGroup, Violation, ViolationKind};
@@ -115,6 +116,10 @@ mod tests {
         let model = Arc::new(Model::new(Arc::new(policy), network.clone()).unwrap());
         let setup = Arc::new(ShardSetup::new(model, &vec![0; network.router_count()], 0, None));
         let plan = ShardPlan::new(setup, MissingSessions::default(), previous.map(Shard::checkpoint));
+        run_plan(plan, previous)
+    }
+
+    fn run_plan(plan: ShardPlan, previous: Option<&Shard>) -> Shard {
         let run = ShardRun::new(CheckpointId::default(), plan, [].into(), InitialState::MixedCheckpoints);
         for group in 0..run.group_count() {
             let mut group = OpenGroup::new(&run, group, ShardRun::PHASE_COUNT - 1);
@@ -159,5 +164,25 @@ mod tests {
         stored.selections = SparseMasks::from_dense(&[1, 0, 0, 0, 1, 0, 0, 0, 1]);
         let violations = shard.scrub_blocks(0).totals.violations;
         assert_eq!(violations, [Violation { kind: ViolationKind::NotBest, router: 2, destination: 0 }]);
+    }
+
+    #[test]
+    fn an_audit_finds_a_route_that_a_wrong_gate_has_refused() {
+        let network = Network::from_csv("name\na\nb\nc", "router,neighbor\na,b\nb,c", "prefix,router\n10.0.0.0/8,a");
+        let network = network.unwrap();
+        let [model, filtered_model] = ["set far", "map { near -> far }"].map(|extension| {
+            let source = format!(
+                "let zone = ranked(near, far) {{ originate near  extend {extension} }}
+                policy test = lex(zone, distance(max = 99) {{ originate 0  extend add 1 }})"
+            );
+            Arc::new(Model::new(Arc::new(compile_policy(&source)), network.clone()).unwrap())
+        });
+        let mut plan =
+            ShardPlan::new(Arc::new(ShardSetup::new(model, &[0; 3], 0, None)), MissingSessions::default(), []);
+        let graph = &mut Arc::get_mut(&mut plan.context).unwrap().graph;
+        graph.gates = Gates::new(&filtered_model, (&graph.outgoing, 3), vec![0; network.arc_count()].into());
+        let totals = run_plan(plan, None).run_audit().totals;
+        assert_eq!(totals.routed_count, 2, "the gate must refuse the route of `c`");
+        assert_eq!(totals.violations, [Violation { kind: ViolationKind::NotBest, router: 2, destination: 0 }]);
     }
 }
