@@ -10,7 +10,6 @@ use metaroute_network::{ArcId, LinkId, Network, RouterId, SRLG_COLUMN, normalize
 use metaroute_selector::{NAME_COLUMN, REGION_COLUMN, RouterTable};
 use std::collections::BTreeMap;
 
-/// The column of `links.csv` and `routers.csv` that names shared-risk groups.
 /// Slightly less than four blocks of classes, because a slice's boundaries are not exact.
 const SLICE_ORIGIN_SET_COUNT: usize = 4 * LANE_COUNT - 4;
 /// The failed links of all failures in a slice. It bounds how long a verdict waits behind a sweep.

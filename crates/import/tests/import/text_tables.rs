@@ -47,6 +47,8 @@ fn a_column_with_another_name_is_the_origin_only_on_request() {
             assert_eq!(list_rows(&imported.files.destinations), ["192.0.2.0/24,AS2,customer,"], "{table}");
         }
     }
+    let table = "prefix,asn,origin_as\n192.0.2.0/24,2,3";
+    assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "one column named `asn` or `origin_as`");
     for table in ["prefix,asn\n192.0.2.0/24,2", "192.0.2.0/24,2"] {
         let result = import_with_column(&[("topology", TOPOLOGY), ("destinations", table)], false, Some("owner"));
         assert!(result.unwrap_err().contains("--origin-column"), "{table}");
@@ -67,6 +69,7 @@ fn further_columns_need_one_delimiter() {
         "prefix\tasn\tpeers\n192.0.2.0/24\t\t2\t3",
         "prefix\tpeers\tasn\n192.0.2.0/24 3 2",
         "prefix asn\n192.0.2.0/24 2 3",
+        "prefix,asn\n192.0.2.0/24,2,3",
     ] {
         assert_refused(&[("topology", TOPOLOGY), ("destinations", table)], "expected a row with the columns");
     }
