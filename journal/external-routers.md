@@ -18,6 +18,13 @@ anything, and import policy must be free to set any preference, which no strictl
 The price of option 2: an external router holds one route, so what we send for a prefix that it announces itself is only a candidate
 in `explain`, and no change in `diff`.
 
+## Rules without a direction
+
+At first a plain `deny`, the terms of a `route_map` and `extend` covered only internal links. Adding `external` to a policy with three
+customer filters, one of each form, then passed `check` without a warning, and all five routes of the customer were accepted. Applying
+such a rule to every link would make `router` the external one on a sent route, unlike in `send`. So it is an error, which a later
+release can still relax, and `deny extend` and `extend = TERMS` state the old meaning.
+
 ## Prefix limits
 
 Whether a session exceeds its limit depends on its rows and on `receive`, and on no other route. So it is a derived link attribute,

@@ -7,6 +7,9 @@ use metaroute_policy::{Policy, Sources, ir::CompiledPolicy};
 use metaroute_prover::{compute_compatibility_key, find_incompatibility};
 use std::sync::Arc;
 
+/// A policy, with the routers that run it.
+pub(crate) type PolicyVersion = (Arc<Policy>, Vec<RouterId>);
+
 /// The network and the policy in force at some point of an events file.
 pub struct Scenario {
     pub network: Network,
@@ -16,8 +19,8 @@ pub struct Scenario {
     pub allows_unsafe: bool,
     /// One message for each `rollout` event that was refused.
     pub refused_rollouts: Vec<String>,
-    /// Empty until a `canary` event. Then each version that routers run, with those routers.
-    versions: Vec<(Arc<Policy>, Vec<RouterId>)>,
+    /// Empty until a `canary` event. Then each version that routers run.
+    pub(crate) versions: Vec<PolicyVersion>,
 }
 
 impl Scenario {

@@ -313,6 +313,73 @@ fn never_fails_with_an_announcement_that_no_neighbor_makes() {
     }
 }
 
+/// Returns the results of the assertions in `intent`, for the example with the further rule `rule`.
+fn check_never_lines(rule: &str, intent: &str, status: i32) -> Value {
+    let add_rule = |text: &str| text.replace("  deny send", &format!("{rule}\n  deny send"));
+    let directory = copy_example("external-neighbors", "policy.mr", add_rule);
+    let (policy, intent) = (directory.path().join("policy.mr"), write_file(&directory, "intent.txt", intent));
+    run_json(status, &[&"simulate", &policy, &"--network", &directory.path(), &"--assertions", &intent])["assertions"]
+        .take()
+}
+
+#[test]
+fn never_holds_for_a_range_within_a_denied_one() {
+    let rule = "deny receive route.path has any [23456, 64512..65534] or route.communities has 1:*";
+    for (condition, status) in [
+        ("route.path has 65000..65534", 0),
+        ("route.path has 65000..65535", 1),
+        ("route.communities has 1:100..199", 0),
+        ("route.communities has 1..2:100..199", 1),
+    ] {
+        let results = check_never_lines(rule, &format!("never receive {condition}"), status);
+        assert_eq!(results[0]["holds"], status == 0, "{results}");
+        assert!(!results.to_string().contains("no proof"), "{results}");
+    }
+}
+
+#[test]
+fn never_that_tests_no_rule_has_a_warning() {
+    let intent = "never receive route.preference > 100\nnever send neighbor.name == \"lrach\"\nnever receive neighbor.name == \"larch\"";
+    let results = check_never_lines("deny receive link.relation == peer", intent, 0);
+    let has_warning = |index: usize| results[index].to_string().contains("false on every session");
+    assert_eq!([0, 1, 2].map(has_warning), [true, true, false], "{results}");
+}
+
+/// Simulates the example with a canary at `router`, in which `new` replaces `old`.
+fn simulate_canary([old, new]: [&str; 2], router: &str, status: i32) -> Value {
+    let directory = copy_example("external-neighbors", "", str::to_owned);
+    let [policy, intent] = ["policy.mr", "intent.txt"].map(|name| directory.path().join(name));
+    write_file(&directory, "new.mr", std::fs::read_to_string(&policy).unwrap().replace(old, new));
+    let events = write_file(&directory, "events.txt", format!("canary new.mr at name={router}"));
+    run_json(
+        status,
+        &[&"simulate", &policy, &"--network", &directory.path(), &"--events", &events, &"--assertions", &intent],
+    )
+}
+
+#[test]
+fn canary_runs_the_send_rules_of_its_routers() {
+    // South sends three prefixes to larch.
+    for edit in [
+        ["deny send link", "deny send neighbor.asn == 64510 or link"],
+        ["send if", "send if neighbor.asn == 64510 then prohibit else if"],
+    ] {
+        for (router, expected) in [("south", 3), ("north", 0), ("larch", 0)] {
+            let phases = &simulate_canary(edit, router, 0)["phases"];
+            let [before, after] = [0, 1].map(|index| phases[index]["routed_count"].as_u64().unwrap());
+            assert_eq!(before - after, expected, "{edit:?} at {router}");
+        }
+    }
+}
+
+#[test]
+fn never_judges_each_router_by_its_version_in_a_canary() {
+    for (router, status) in [("south", 1), ("north", 0)] {
+        let report = simulate_canary(["[64500:420, 64500:429]", "[64500:429]"], router, status);
+        assert_eq!(report["assertions"][2]["holds"], status == 0, "{report}");
+    }
+}
+
 #[test]
 fn invalid_never_is_refused() {
     for (line, expected) in [
@@ -363,6 +430,36 @@ fn policy_with_external_routers_has_clear_errors() {
     let [policy, out] = ["policy.mr", "out"].map(|name| directory.path().join(name));
     let output = run_command(&[&"export", &"bird", &policy, &"--network", &directory.path(), &"--out", &out]);
     assert!(output.status != 0 && output.stderr.contains("`external` routers cannot be exported"), "{output:?}");
+}
+
+#[test]
+fn rule_of_a_policy_with_external_routers_must_state_its_links() {
+    let create_hops = |rules: &str| format!("distance(max = 9) {{ originate 0  {rules} }}");
+    let (hops, condition) = (create_hops("extend add 1"), "prefix in [198.51.100.0/24 exact]");
+    let terms = format!("if {condition} then prohibit else keep");
+    let extend = format!("extend if {condition} then prohibit else add 1");
+    // Whether north and south have a route, or `None` for an error.
+    for (algebra, expected) in [
+        (format!("filter({hops}) {{ deny {condition} }}"), None),
+        (format!("filter({hops}) {{ deny extend {condition} }}"), Some([true, false])),
+        (format!("filter({hops}) {{ deny receive {condition} }}"), Some([false, false])),
+        (format!("route_map({hops}, {terms})"), None),
+        (format!("route_map({hops}, extend = {terms})"), Some([true, false])),
+        (format!("route_map({hops}, receive = {terms})"), Some([false, false])),
+        (create_hops(&extend), None),
+        (create_hops(&format!("receive keep  {extend}")), Some([true, false])),
+    ] {
+        let directory = copy_example("external-neighbors", "links.csv", |text| text.replace("1,4,", "1,,"));
+        let text = format!("attribute router.asn: 1..65535\nexternal router.asn != 64500\npolicy edge = {algebra}");
+        let output = run_command(&[&"check", &write_file(&directory, "policy.mr", text)]);
+        assert_eq!(
+            output.stderr.contains("must state whether it applies"),
+            expected.is_none(),
+            "{algebra}: {output:?}"
+        );
+        let has_route = |router| !describe_route(&directory, router, "198.51.100.0/24").is_empty();
+        assert_eq!((output.status == 0).then(|| ["north", "south"].map(has_route)), expected, "{algebra}");
+    }
 }
 
 #[test]

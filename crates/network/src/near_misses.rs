@@ -2,13 +2,14 @@
 
 use crate::attributes::{Attributes, ERROR_MARKER};
 use crate::schema::{CAPACITY_COLUMN, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SRLG_COLUMN, split_risk_groups};
+use crate::sessions::LIMIT_COLUMN;
 use crate::{Problem, ProfileId};
 use itertools::Itertools;
 
 /// The columns that checks read even if the policy does not declare them.
 const CHECKED_COLUMNS: [(&str, &[&str]); 3] = [
     (ROUTERS_FILE, &["region", SRLG_COLUMN]),
-    (LINKS_FILE, &["relation", "delay_us", CAPACITY_COLUMN, SRLG_COLUMN]),
+    (LINKS_FILE, &["relation", "delay_us", CAPACITY_COLUMN, SRLG_COLUMN, LIMIT_COLUMN]),
     (DESTINATIONS_FILE, &["class", "origin_as"]),
 ];
 
@@ -18,6 +19,9 @@ pub(crate) fn is_near_miss(name: &str, expected: &str) -> bool {
     name != expected
         && (lowercase.starts_with(expected)
             || expected.split('_').next() == Some(&lowercase)
+            || (expected == LIMIT_COLUMN
+                && ["max", "limit"].iter().any(|word| lowercase.contains(word))
+                && lowercase.contains("prefix"))
             || strsim::osa_distance(&lowercase, expected) <= 1)
 }
 

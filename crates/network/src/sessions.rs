@@ -6,7 +6,7 @@ use metaroute_policy::{ANNOUNCED, AttributeSource, ComponentValue, Program, STAG
 use crate::schema::LINKS_FILE;
 use crate::{ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Problem, RouterId, parse_integer};
 
-const LIMIT_COLUMN: &str = "max_prefixes";
+pub(crate) const LIMIT_COLUMN: &str = "max_prefixes";
 
 /// A session on which `receive` accepts more routes than its `max_prefixes`. It carries none, in either direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

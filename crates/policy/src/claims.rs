@@ -80,6 +80,13 @@ impl Claims {
         })
     }
 
+    /// Whether the cells of the session of `context` and the constants of an announcement make the claim at `index` false.
+    pub fn is_vacuous(&self, index: usize, context: &impl Context) -> bool {
+        let (direction, claim) = &self.boundary.claims[index];
+        let session = Session { claims: self, context, known: &self.list_known_values(*direction, context) };
+        session.specialize_condition(&claim.condition) == Condition::Constant(false)
+    }
+
     /// Returns the query for the claim at `index`, on the session of `context`.
     pub fn build_query(&self, index: usize, context: &impl Context) -> ClaimQuery {
         let (program, (direction, claim)) = (&self.policy.program, &self.boundary.claims[index]);

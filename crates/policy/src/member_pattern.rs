@@ -81,6 +81,19 @@ impl MemberPattern {
         ranges.get(ranges.partition_point(|&[_, last]| last < value)).copied().filter(|&[first, _]| first <= value)
     }
 
+    /// Whether each range of `other` is within one range of this pattern.
+    pub fn includes(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Communities(own), Self::Communities(ranges)) => {
+                ranges.iter().all(|range| own.iter().any(|own| own.includes(range)))
+            }
+            (_, Self::Integers(ranges)) => {
+                ranges.iter().all(|&[first, last]| self.find_integer_range(first).is_some_and(|own| last <= own[1]))
+            }
+            _ => false,
+        }
+    }
+
     pub fn contains_symbol(&self, text: &str) -> bool {
         let Self::Communities(ranges) = self else { return false };
         CommunityRange::parse_community(text)

@@ -47,6 +47,7 @@ impl<'a> ClaimProver<'a> {
         let (layout, mut budget) = (self.layout.with_condition_probes([&query.condition]), Budget(WORK_LIMIT));
         let mut encoder = Encoder::new(&layout, 0..layout.program.components.len(), budget.create_circuit());
         let goal = encoder.encode_test_of_route(&query.condition);
+        encoder.require_pattern_inclusions();
         loop {
             match budget.solve_simply(&mut encoder, goal) {
                 Some(true) => {}

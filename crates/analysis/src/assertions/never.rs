@@ -4,9 +4,11 @@ use super::{Assertions, describe_failure};
 use crate::AssertionResult;
 use crate::error::{AnalysisError, Result};
 use crate::gate::{StateFinding, Subject};
+use crate::scenario::PolicyVersion;
+use foldhash::HashSet;
 use itertools::Itertools;
 use metaroute_engine::Model;
-use metaroute_network::{ArcContext, ArcId, Network};
+use metaroute_network::{ArcContext, ArcId, Network, RouterId};
 use metaroute_policy::{Claims, Direction, Sources, poll_cancellation};
 use metaroute_prover::{ClaimProver, ClaimResult};
 use metaroute_report::abbreviate_text;
@@ -30,6 +32,8 @@ type Outcome = Result<Sessions, String>;
 #[derive(Default)]
 struct Sessions {
     count: usize,
+    /// Those on which the condition is false whatever the route.
+    vacuous_count: usize,
     /// The names of the sender and the receiver, and what can cross the session.
     violations: Vec<([String; 2], String)>,
 }
@@ -59,7 +63,7 @@ impl Claim {
     /// `base` is the outcome without the change.
     fn to_result(&self, outcome: Outcome, base: Option<&Outcome>) -> AssertionResult {
         let result = AssertionResult { line: self.line, text: self.text.clone(), holds: true, ..Default::default() };
-        let Sessions { count, violations } = match outcome {
+        let Sessions { count, vacuous_count, violations } = match outcome {
             Ok(sessions) => sessions,
             Err(error) if base.is_some_and(Result::is_ok) => {
                 return AssertionResult { holds: false, phase: Some(0), error: Some(error), ..result };
@@ -67,7 +71,7 @@ impl Claim {
             // Only a stored assertion applies to no version, and it must not prevent a change.
             Err(error) => return AssertionResult { warning: Some(error), is_partial: true, ..result },
         };
-        let old: foldhash::HashSet<_> =
+        let old: HashSet<_> =
             base.into_iter().flatten().flat_map(|base| &base.violations).map(|(ends, _)| ends).collect();
         let (preexisting, new): (Vec<_>, Vec<_>) = violations.iter().partition(|(ends, _)| old.contains(ends));
         AssertionResult {
@@ -76,7 +80,10 @@ impl Claim {
             violation_count: violations.len() as u64,
             preexisting_count: preexisting.len() as u64,
             announcement: new.first().or(preexisting.first()).map(|(_, description)| description.clone()),
-            warning: (count == 0).then(|| "it selects no session with an external router".to_owned()),
+            warning: (count == vacuous_count).then(|| match count {
+                0 => "it selects no session with an external router".to_owned(),
+                _ => "its condition is false on every session, so it tests no rule".to_owned(),
+            }),
             ..result
         }
     }
@@ -93,16 +100,45 @@ fn compile_groups<'a>(claims: &'a [Claim], sources: &Sources) -> Vec<(&'a [Claim
     }
 }
 
-fn decide_claims(claims: &[Claim], model: &Model) -> Vec<Outcome> {
+/// Without `versions`, every router runs the policy of `model`.
+fn decide_claims(claims: &[Claim], model: &Model, versions: &[PolicyVersion]) -> Vec<Outcome> {
+    let table = RouterTable::new(model);
+    let merge_outcomes = |(left, right): (Outcome, Outcome)| {
+        let (mut left, right) = (left?, right?);
+        left.count += right.count;
+        left.vacuous_count += right.vacuous_count;
+        left.violations.extend(right.violations);
+        Ok(left)
+    };
+    (versions.iter())
+        .map(|(policy, routers)| {
+            decide_version(claims, &policy.sources, Some(&routers.iter().copied().collect()), &table)
+        })
+        .reduce(|left, right| left.into_iter().zip(right).map(merge_outcomes).collect())
+        .unwrap_or_else(|| decide_version(claims, model.compiled_policy().sources(), None, &table))
+}
+
+/// Decides `claims` on the sessions of `routers`, or else of all routers, which run `sources`.
+fn decide_version(
+    claims: &[Claim],
+    sources: &Sources,
+    routers: Option<&HashSet<RouterId>>,
+    table: &RouterTable,
+) -> Vec<Outcome> {
     let decide_group = |(group, compiled): (&[Claim], Result<Claims, String>)| {
-        let outcomes = compiled.and_then(|compiled| decide_group(group, &compiled, &RouterTable::new(model)));
+        let outcomes = compiled.and_then(|compiled| decide_group(group, &compiled, routers, table));
         outcomes.unwrap_or_else(|error| group.iter().map(|_| Err(error.clone())).collect())
     };
-    compile_groups(claims, model.compiled_policy().sources()).into_iter().flat_map(decide_group).collect()
+    compile_groups(claims, sources).into_iter().flat_map(decide_group).collect()
 }
 
 /// Sessions that are down count too, so that no failure or repair changes an outcome.
-fn decide_group(claims: &[Claim], compiled: &Claims, table: &RouterTable) -> Result<Vec<Outcome>, String> {
+fn decide_group(
+    claims: &[Claim],
+    compiled: &Claims,
+    routers: Option<&HashSet<RouterId>>,
+    table: &RouterTable,
+) -> Result<Vec<Outcome>, String> {
     let (network, program): (&Network, _) = (table.network, &*compiled.policy.program);
     let bindings = &network.bind_declarations(program, None).map_err(|error| error.to_string())?;
     let query_program = compiled.build_query_program(bindings.symbols());
@@ -117,10 +153,15 @@ fn decide_group(claims: &[Claim], compiled: &Claims, table: &RouterTable) -> Res
         for &arc in &arcs[claim.direction as usize] {
             poll_cancellation();
             let ends = [network.get_sender(arc), network.get_receiver(arc)];
-            if !is_selected[ends[usize::from(claim.direction == Direction::Receive)] as usize] {
+            let router = ends[usize::from(claim.direction == Direction::Receive)];
+            if !is_selected[router as usize] || routers.is_some_and(|routers| !routers.contains(&router)) {
                 continue;
             }
             sessions.count += 1;
+            if compiled.is_vacuous(index, &create_context(arc, Default::default())) {
+                sessions.vacuous_count += 1;
+                continue;
+            }
             let [sender, receiver] = ends.map(|router| network.get_router_name(router));
             let description = match (prover.decide_claim(index, |prefix| create_context(arc, prefix)), claim.direction)
             {
@@ -159,14 +200,19 @@ impl Assertions {
         invalid.map_or(Ok(()), |(line, message)| Err(AnalysisError::from_line(&self.file_name, line, message)))
     }
 
-    /// Returns the result of each `never`. It reads no routes.
-    pub(crate) fn check_claims(&self, model: &Model, base: Option<&Model>) -> Vec<AssertionResult> {
+    /// Returns the result of each `never`. It reads no routes. `versions` are those that a `canary` has mixed in `model`.
+    pub(crate) fn check_claims(
+        &self,
+        model: &Model,
+        versions: &[PolicyVersion],
+        base: Option<&Model>,
+    ) -> Vec<AssertionResult> {
         if self.claims.is_empty() {
             return Vec::new();
         }
-        let outcomes = decide_claims(&self.claims, model);
+        let outcomes = decide_claims(&self.claims, model, versions);
         let is_proved = |outcome: &Outcome| outcome.as_ref().is_ok_and(|sessions| sessions.violations.is_empty());
-        let base = base.filter(|_| !outcomes.iter().all(is_proved)).map(|base| decide_claims(&self.claims, base));
+        let base = base.filter(|_| !outcomes.iter().all(is_proved)).map(|base| decide_claims(&self.claims, base, &[]));
         let results = self.claims.iter().zip(outcomes).enumerate();
         results
             .map(|(index, (claim, outcome))| claim.to_result(outcome, base.as_ref().map(|base| &base[index])))

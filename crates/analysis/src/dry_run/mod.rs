@@ -11,6 +11,7 @@ use crate::diff::CauseFinder;
 use crate::error::{AnalysisError, Result};
 use crate::gate::list_new_unknown_names;
 use crate::replay::PathEvaluator;
+use crate::scenario::PolicyVersion;
 use crate::slice::list_base_destinations;
 use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Slice, SliceSet};
 use itertools::Itertools;
@@ -157,6 +158,8 @@ struct SliceRun<'a> {
     destinations: Vec<DestinationId>,
     start: Instant,
     output: DryRunOutput,
+    /// Those that a `canary` has mixed in the current phase.
+    versions: Vec<PolicyVersion>,
 }
 
 impl<'a> SliceRun<'a> {
@@ -165,7 +168,7 @@ impl<'a> SliceRun<'a> {
         if inputs.base.is_some() {
             output.refused_rollouts = validation::list_unjudged_rollouts(inputs.events, inputs.model.network());
         }
-        Self { inputs, slices, destinations, start: Instant::now(), output }
+        Self { versions: Vec::new(), inputs, slices, destinations, start: Instant::now(), output }
     }
 
     /// Compares the two inventories with no events, unless none is in force. Returns the base and changed models.
@@ -213,6 +216,7 @@ impl<'a> SliceRun<'a> {
         for (index, phase) in (1..).zip(&events.phases) {
             let old_network = scenario.network.clone();
             scenario.apply_phase(&events.file, phase)?;
+            self.versions.clone_from(&scenario.versions);
             let added = old_network.list_destinations().end..scenario.network.list_destinations().end;
             self.destinations.extend(added.filter(|&destination| self.slices.owns_item(destination)));
 
@@ -306,7 +310,9 @@ impl<'a> SliceRun<'a> {
             comparison.discard_diff_details();
         }
         let claims = match self.slices.owns_item(0) {
-            true => assertions.check_claims(changed.model(), base.map(|base| &**base.simulation.model())),
+            true => {
+                assertions.check_claims(changed.model(), &self.versions, base.map(|base| &**base.simulation.model()))
+            }
             false => Vec::new(),
         };
         self.output.states.insert(phase, StateOutput { comparison, phase_lost_count, claims });

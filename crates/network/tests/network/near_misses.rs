@@ -16,6 +16,8 @@ fn a_column_that_resembles_a_checked_one_has_a_warning() {
         ("Relationship", "peer", "relationship", "relation"),
         ("realtion", "peer", "realtion", "relation"),
         ("bandwidth", "10", "bandwidth", "bandwidth_mbps"),
+        ("max_prefix", "10", "max_prefix", "max_prefixes"),
+        ("prefix_limit", "10", "prefix_limit", "max_prefixes"),
         ("delay_ms", "10", "delay_ms", "delay_us"),
         ("delay_us,delay_us_reverse", "1,2", "delay_us_reverse", "reverse_delay_us"),
     ] {

@@ -6,6 +6,7 @@ use itertools::{Either, Itertools};
 
 use super::announcement::BgpAttribute;
 use super::base::Signature;
+use super::outline::Rules;
 use super::trace::Relocate;
 use super::{Checker, Phase, Term};
 use crate::boundary::{Reversal, SENT, STAGE_NAME, SessionRules};
@@ -32,11 +33,16 @@ pub(super) struct Sessions<'a> {
 }
 
 #[derive(Clone)]
-struct DirectedDenial(Option<Direction>, Denial);
+struct DirectedDenial {
+    direction: Option<Direction>,
+    /// Whether the rule has `receive`, `send` or `extend`.
+    has_keyword: bool,
+    denial: Denial,
+}
 
 impl Relocate for DirectedDenial {
     fn relocate(&self, renumbering: &impl Renumbering, _: bool) -> Self {
-        Self(self.0, renumbering.map_denial(&self.1))
+        Self { denial: renumbering.map_denial(&self.denial), ..*self }
     }
 }
 
@@ -76,17 +82,49 @@ impl<'a> Checker<'a> {
         self.report_error(diagnostic.with_help("declare them, as in `external router.asn != 64500`"))
     }
 
+    /// Fails if the policy has external routers. The rule at `span` would otherwise stop covering the links that became sessions.
+    pub(super) fn reject_implicit_links(&mut self, span: Span, help: &str) -> Option<()> {
+        if !self.has_boundary() {
+            return Some(());
+        }
+        let diagnostic = Diagnostic::error(span, "this rule must state whether it applies to external routers");
+        let declaration = self.sessions.externals[0].span();
+        self.report_error(diagnostic.with_related(declaration, "they are declared here").with_help(help))
+    }
+
+    /// Fails if `extend`, which is the action of `rules`, selects or drops routes, and `rules` has nothing for sessions.
+    pub(super) fn require_session_rules(&mut self, rules: Rules<'a>, extend: &Action) -> Option<()> {
+        let is_selective = |action: &Action| {
+            matches!(action, Action::If { .. } | Action::Match { .. } | Action::Apply(Operation::Prohibit, _))
+        };
+        if !self.has_boundary()
+            || rules.sessions.iter().any(Option::is_some)
+            || !extend.list_descendants().any(is_selective)
+        {
+            return Some(());
+        }
+        let help =
+            "`extend` applies only to internal links; add `receive ACTION` or `send ACTION`, which may be `keep`";
+        self.reject_implicit_links(rules.extend.span(), help)
+    }
+
     pub(super) fn check_denials(&mut self, term: Term<'a>, rules: &'a Items<(Expr, RelativeSpan)>) -> Option<Denials> {
         let denials = self.check_items(term, rules, "deny", |checker, term, (condition, span)| {
+            let has_keyword = matches!(condition.kind, ExprKind::Directed(..));
             let (direction, condition) = match &condition.kind {
-                ExprKind::Directed(direction, condition) => (Some(*direction), &**condition),
+                ExprKind::Directed(direction, condition) => (*direction, &**condition),
                 _ => (checker.find_directed_call(term.with_expression(condition)), condition),
             };
             let condition = checker.check_condition(term.with_expression(condition));
             checker.allow_lists.finish_denial();
-            Some(DirectedDenial(direction, Denial { condition: condition?, span: term.locate_span(*span) }))
+            let denial = Denial { condition: condition?, span: term.locate_span(*span) };
+            Some(DirectedDenial { direction, has_keyword: has_keyword || direction.is_some(), denial })
         })?;
-        Some(denials.into_iter().partition_map(|DirectedDenial(direction, denial)| match direction {
+        if let Some(rule) = denials.iter().find(|rule| !rule.has_keyword) {
+            let help = "write `deny receive` or `deny send` for sessions, or `deny extend` for internal links";
+            self.reject_implicit_links(rule.denial.span, help)?;
+        }
+        Some(denials.into_iter().partition_map(|DirectedDenial { direction, denial, .. }| match direction {
             Some(direction) => Either::Right((direction, denial)),
             None => Either::Left(denial),
         }))

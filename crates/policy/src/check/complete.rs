@@ -85,6 +85,7 @@ impl<'a> Checker<'a> {
         let originate = self.check_action(rules.originate, &signature);
         self.phase = Phase::Extend;
         let extend = self.check_action(rules.extend, &signature);
+        let extend = extend.filter(|extend| self.require_session_rules(rules, extend).is_some());
         let extend = self.append_terms(extend, (id, None), &signature);
         let sessions = self.check_session_rules(id, rules.sessions, &signature);
         self.component = None;

@@ -30,8 +30,12 @@ impl<'a> Checker<'a> {
     pub(super) fn outline_route_map(&mut self, term: Term<'a>, call: &'a Call) -> Option<(Body<'a>, Children<'a>)> {
         self.reject_block(term, call)?;
         let has_sessions = call.named.iter().any(|(name, _)| Direction::from_name(&name.text).is_some());
-        let parameters = ["algebra", "terms", "receive", "send"];
+        let parameters = ["algebra", "extend", "receive", "send"];
         let arguments = self.match_arguments(term, call, &parameters, if has_sessions { 1 } else { 2 })?;
+        if let Some(terms) = call.positional.get(1) {
+            let help = "write `receive = TERMS` or `send = TERMS` for sessions, or `extend = TERMS` for internal links";
+            self.reject_implicit_links(term.locate_span(terms.span), help)?;
+        }
         Some((Body::RouteMap([2, 3, 1].map(|index| arguments[index])), vec![self.outline_algebra(arguments[0]?)]))
     }
 

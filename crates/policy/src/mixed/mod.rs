@@ -3,7 +3,7 @@
 mod mapping;
 
 use crate::renumbering::Renumbering;
-use crate::{Action, Attribute, ComponentKind, Condition, Denial, Operand, Operation, Policy, Value};
+use crate::{Action, Attribute, ComponentKind, Condition, Denial, Direction, Operand, Operation, Policy, Value};
 use itertools::Itertools;
 use mapping::Mapping;
 use std::collections::{HashMap, HashSet};
@@ -50,7 +50,18 @@ impl Policy {
             .map(|attribute| intern_attribute(&mut program.attributes, mapping.map_attribute(attribute)))
             .collect();
         let name_attribute = intern_attribute(&mut program.attributes, Attribute::from_router_name(self.body_span));
-        let runs_other = Condition::In(Operand::Router(name_attribute), router_values);
+        let originates_other = Condition::In(Operand::Router(name_attribute), router_values);
+        let mut runs_other = originates_other.clone();
+        if let Some(boundary) = self.algebra.find_boundary() {
+            // `send` belongs to the version of the sender.
+            let is_sent = boundary.is_session[Direction::Send as usize].clone();
+            let values = routers.iter().map(|name| symbol_ids[*name]);
+            let sender_runs_other = Condition::test_membership(Operand::Neighbor(name_attribute), values);
+            runs_other = Condition::disjoin([
+                Condition::conjoin([is_sent.clone(), sender_runs_other]),
+                Condition::conjoin([is_sent.negate(), runs_other]),
+            ]);
+        }
         for (component, added) in program.components.iter_mut().zip(&other.program.components) {
             if let ComponentKind::Tags { members, .. } | ComponentKind::Sequence { members, .. } = &mut component.kind
                 && let ComponentKind::Tags { members: added, .. } | ComponentKind::Sequence { members: added, .. } =
@@ -68,11 +79,12 @@ impl Policy {
                 let unrestricted = if is_added_simple { &mut component.extend } else { &mut added_extend };
                 (*unrestricted, *is_simple) = (allow_repeats(unrestricted), true);
             }
-            for (action, added_action) in
-                [(&mut component.originate, &added.originate), (&mut component.extend, &added_extend)]
-            {
+            for (action, added_action, guard) in [
+                (&mut component.originate, &added.originate, &originates_other),
+                (&mut component.extend, &added_extend, &runs_other),
+            ] {
                 let added_action = mapping.map_action(added_action, added.kind.has_symbols());
-                *action = Action::build_if(&runs_other, added_action, action.clone());
+                *action = Action::build_if(guard, added_action, action.clone());
             }
         }
         program.denials = mix_denials(&self.program.denials, &mapping, runs_other);

@@ -97,8 +97,8 @@ pub enum ExprKind {
     Cost(Items<(Expr, Expr)>),
     Call(Box<Call>),
     Not(Box<Expr>),
-    /// What follows `deny` in `deny receive CONDITION`.
-    Directed(Direction, Box<Expr>),
+    /// What follows `deny` in `deny receive CONDITION`. `deny extend CONDITION` has no direction.
+    Directed(Option<Direction>, Box<Expr>),
     And(Items<Expr>),
     Or(Items<Expr>),
     Compare(Box<Expr>, Comparison, Box<Expr>),

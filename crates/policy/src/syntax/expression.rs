@@ -220,7 +220,11 @@ impl Parser<'_> {
         let mut call = Box::new(Call { callee, positional: Vec::new(), named: Vec::new(), binding: None, block: None });
         self.parse_delimited(["(", ")"], |parser| {
             if parser.peek_text(1) == "=" {
-                let name = parser.parse_name("a parameter name")?;
+                let span = parser.peek_span();
+                let name = match parser.consume_if("extend") {
+                    true => Name { span, text: "extend".into() },
+                    false => parser.parse_name("a parameter name")?,
+                };
                 parser.consume_token();
                 call.named.push((name, parser.parse_expression()?));
             } else {
@@ -272,7 +276,9 @@ impl Parser<'_> {
             is_followed_by(&["not"])
                 || (self.is_operand(1) && !is_followed_by(&["(", "in", "first", "last", "length", "cost"]))
         });
-        let Some(direction) = direction else { return self.parse_or_resume_at("deny") };
+        if direction.is_none() && !self.is_at("extend") {
+            return self.parse_or_resume_at("deny");
+        }
         self.consume_token();
         let condition = Box::new(self.parse_or_resume_at("deny")?);
         Some(Expr { kind: ExprKind::Directed(direction, condition), span: self.close_span(start) })

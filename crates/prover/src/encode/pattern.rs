@@ -58,6 +58,17 @@ impl Encoder<'_> {
         *self.matches.entry(key).or_insert(self.circuit.and(!value.is_absent, has_match))
     }
 
+    /// Requires that an input which matches a pattern also matches each pattern that includes it. The cost is quadratic.
+    pub(crate) fn require_pattern_inclusions(&mut self) {
+        for ((input, pattern), &bit) in &self.matches {
+            for ((wider_input, wider), &wider_bit) in &self.matches {
+                if input == wider_input && bit != wider_bit && wider.includes(pattern) {
+                    self.circuit.add_clause(&[!bit, wider_bit]);
+                }
+            }
+        }
+    }
+
     pub(super) fn remove_matches(&mut self, id: ComponentId, value: &mut SymbolicValue, pattern: &MemberPattern) {
         for (&probe, is_member) in self.layout.probes[id].iter().zip(&mut value.members) {
             let is_match = self.match_operand(probe, pattern);
