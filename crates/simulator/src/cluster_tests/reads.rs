@@ -5,7 +5,9 @@ use std::time::Duration;
 use metaroute_api::to_audit_report;
 use metaroute_controller::leader::{AdminAction, Request, Response};
 use metaroute_network::Event;
-use metaroute_protocol::{AuditReport, ConvergenceCause, Query, Status, VerdictState, WorkerAction, WorkerRequest};
+use metaroute_protocol::{
+    AuditReport, ConvergenceCause, Query, RETURN_TIMEOUT, Status, VerdictState, WorkerAction, WorkerRequest,
+};
 use metaroute_transport::NodeId;
 
 use crate::cluster::ControlModel;
@@ -119,10 +121,13 @@ fn only_an_audit_waits_for_the_convergence_with_a_returning_worker() {
     cluster.kill_worker(1);
     cluster.run_seconds(8);
     let expected = run_audit(&mut cluster).phase.routed_count;
-    cluster.get_uplink(1).bytes_per_second = Some(2_000.0);
+    // The convergence then takes about 9 s, so it outlasts `RETURN_TIMEOUT`.
+    cluster.get_uplink(1).bytes_per_second = Some(1_500.0);
     cluster.start_worker(1);
     cluster.run_seconds(2);
+    let start_time = cluster.now;
     let response = cluster.wait_for_read(Request::Read { query: Query::Totals, timeout: Duration::from_secs(60) });
+    assert!(cluster.now - start_time < RETURN_TIMEOUT + Duration::from_millis(500));
     let Response::Read(Ok(state)) = response else { panic!("expected a report: {response:?}") };
     assert_eq!(state.local.report.audit.totals.routed_count, expected);
     assert_eq!(state.local.describe_outage().workers, [NodeId::worker(1)]);
