@@ -207,6 +207,7 @@ impl Cluster {
         };
         has_valid_source
             && disk.snapshot.state.get_active().is_some_and(|active| active.version == table.version)
+            && !status.has_quorum
             && !status.is_version_confirmed
     }
 

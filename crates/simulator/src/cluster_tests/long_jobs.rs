@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use metaroute_analysis::Overrides;
 use metaroute_controller::leader::{Request, Response};
+use metaroute_protocol::JobPriority;
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};
@@ -72,4 +73,7 @@ fn other_workers_finish_a_share_that_takes_an_hour_on_its_owner() {
     start_dry_run(&mut cluster, "ada", &[2]);
     cluster.run_for(Duration::from_millis(500));
     assert_eq!((cluster.leader.count_clients(), cluster.count_running_tasks()), (0, 0));
+    // Only the 8 slices of worker 2 run twice.
+    let jobs = cluster.started_jobs.iter().filter(|(_, job)| job.priority == JobPriority::Verdict);
+    assert_eq!(jobs.map(|(_, job)| job.slices.indexes().len()).sum::<usize>(), 4 * 8 + 8);
 }
