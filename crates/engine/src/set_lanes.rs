@@ -14,6 +14,7 @@ const MEMO_COUNT: usize = 31;
 const MAX_FILTERED_MEMBER_COUNT: usize = 64;
 /// Only a test of at most this many members can earn them filter bits of their own.
 const MAX_COUNTED_MEMBER_COUNT: usize = 4;
+const SIGN_BIT: u64 = 1 << 63;
 /// No masked word has this value.
 const NO_OPERANDS: Word = Word([u64::MAX; LANE_COUNT]);
 
@@ -128,8 +129,9 @@ impl SetLanes {
         lanes: LaneMask,
     ) -> LaneMask {
         let operands = simd.mask_and_add(word, bits.mask, 0);
-        let first_operands = Word([u64::from(filter.first_set) << bits.shift(); LANE_COUNT]);
-        let lanes = lanes & !simd.compare_less(&operands, &first_operands);
+        // The comparison of lanes is signed, and an id may include the sign bit. Inverting that bit makes it unsigned.
+        let first_operands = Word([(u64::from(filter.first_set) << bits.shift()) ^ SIGN_BIT; LANE_COUNT]);
+        let lanes = lanes & !simd.compare_less(&simd.mask_and_add(word, bits.mask, SIGN_BIT), &first_operands);
         if lanes == 0 {
             return 0;
         }
@@ -238,6 +240,25 @@ mod tests {
         }
         let filter = sets.compute_filter(&(0..100).collect_vec());
         assert_ne!(filter.bits & MemberFilter::EXACT_BITS, 0);
+    }
+
+    /// The ids of five bits end at the highest bit of their word, which half of them set.
+    fn check_highest_ids(simd: impl Simd) {
+        let (bits, mut sets) = (Bits { word: 0, mask: 0x1f << 59 }, SetLanes::new(SetTable::default()));
+        let mut word = Word([7; LANE_COUNT]);
+        (1..32).for_each(|member| word.0[member as usize] |= u64::from(sets.intern_set([member])) << bits.shift());
+        for members in (1..32).tuple_combinations().map(|(first, second)| [first, second]) {
+            let filter = sets.compute_test_filter(&members);
+            let passed = sets.find_member_lanes(simd, (&word, bits), (&members, filter), LaneMask::MAX);
+            assert_eq!(passed, 1 << members[0] | 1 << members[1], "{members:?}");
+        }
+    }
+
+    #[test]
+    fn a_test_finds_members_in_sets_whose_id_has_the_highest_bit_of_the_word() {
+        for &instruction_set in InstructionSet::list_supported() {
+            dispatch_simd!(instruction_set, |simd| check_highest_ids(simd));
+        }
     }
 
     #[test]
