@@ -19,7 +19,8 @@ The shares are the workers' means until 90% had finished, from `/proc/stat`. *Ke
 ## After the first redesign of each stage
 
 The earlier run is of "Move the shard of a faulty host to a standby, behind a lease", and the later one of "Record the leader's cost with 1,000
-workers". The new merge, the sharing of compiled rules and the cheaper repairs lie between them.
+workers". The new merge, the sharing of compiled rules and the cheaper repairs lie between them. In the later run, the digests of the
+base, of a drain and of a wide edit equal those of `simulate` in 0.6.0. The earlier build had a stale-gate bug, and its digests were not compared.
 
 | seconds | 0.6.0 | earlier | **later** | limit | half; 90%; last | computing | kernel | waiting | why the last was last |
 |---|--:|--:|--:|--:|---|--:|--:|--:|---|
