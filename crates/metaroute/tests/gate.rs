@@ -262,14 +262,14 @@ fn any_other_text_in_origin_as_is_another_owner_at_one_router() {
 
 /// As [`assert_findings`], with the text of `--events`.
 #[track_caller]
-fn assert_findings_after(versions: [&Version; 2], events: &str, expected: &[&str]) {
+fn assert_findings_after(versions: [&Version; 2], events: &str, expected: &[&str]) -> Value {
     let directory = TempDir::new().unwrap();
     assert_findings(
         versions,
         "",
         &["--events", write_file(&directory, "events.txt", events).to_str().unwrap()],
         expected,
-    );
+    )
 }
 
 #[test]
@@ -464,6 +464,33 @@ fn every_report_starts_with_the_decision_whatever_the_exit_status() {
     }
     let json = simulate_change([&base, &outage], "", &["--json"]).assert_status(0).stdout;
     assert!(json.starts_with(r#"{"state":"refused","gate_reason":"the change loses"#), "{json}");
+}
+
+#[test]
+fn events_that_break_the_base_too_give_a_warning() {
+    let get_warnings = |versions: [&Version; 2], events: &str, expected_findings: &[&str]| {
+        assert_findings_after(versions, events, expected_findings)["warnings"].take()
+    };
+    let format_warnings = |losses: &str| {
+        json!([format!("the events break the base too: it loses {losses}. The gate does not refuse those losses")])
+    };
+    // The base drops the second demand in phase 0 already.
+    let base = create_version()
+        .add_rule(r#"deny router.name == "rival" and prefix in [10.1.0.0/16]"#)
+        .set_demands("west,10.2.0.0/16,80\nrival,10.1.0.0/16,5");
+    let events = "link-down west north\nwait\nwithdraw 10.2.0.0/16";
+    for changed in [&base, &base.add_rule("deny link.cost > 50")] {
+        assert_eq!(get_warnings([&base, changed], events, &[]), format_warnings("7 routes and 80 Mb/s in phase 2"));
+    }
+    assert_eq!(get_warnings([&base, &base], "link-down west north", &[]), json!([]));
+
+    // Only the losses of the base count, whether the change causes or repairs a loss.
+    let without_backup = base.add_rule(NO_BACKUP);
+    assert_eq!(get_warnings([&base, &without_backup], "link-down west north", &["loss"]), json!([]));
+    assert_eq!(
+        get_warnings([&without_backup, &base], "link-down west north", &[]),
+        format_warnings("6 routes and 80 Mb/s in phase 1")
+    );
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::replay::PathEvaluator;
 use crate::route_counter::{RouteCounter, format_pairs};
 use crate::{AssertionResult, Assertions, Diff, FindingKind, LinkLoad, Overloads, RouteCount, Traffic};
 use metaroute_engine::Model;
-use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_network::{DestinationId, Network, Rate, RouterId};
 use serde::{Deserialize, Serialize};
 
 /// The comparison of some slices.
@@ -54,6 +54,8 @@ pub struct Comparison {
     /// The links that the change pushes over their capacity, or further over it.
     pub overloads: Overloads,
     pub warnings: Vec<String>,
+    /// The rate that the base drops under the demands of the changed network.
+    pub(crate) base_dropped_rate: Rate,
     pub(crate) reassignment: Reassignment,
     pub(crate) findings: Vec<StateFinding>,
 }
@@ -183,6 +185,7 @@ impl ComparisonOutput {
             traffic: traffic.map(TrafficComparison::summarize_traffic),
             overloads: overloads.unwrap_or_default(),
             warnings: describe_rejected_originations(self.rejected_originations.finish()).into_iter().collect(),
+            base_dropped_rate: traffic.map_or(0, TrafficComparison::get_base_dropped_rate),
             reassignment,
             findings,
             diff: self.diff.map(|diff| Diff {

@@ -175,6 +175,11 @@ impl TrafficComparison<'_> {
         self.new.summarize_traffic(self.network, self.output.total_rate)
     }
 
+    /// Returns the rate that the base drops, or 0 without a base.
+    pub(super) fn get_base_dropped_rate(&self) -> Rate {
+        self.old.as_ref().map_or(0, |old| old.get_dropped_rate(self.output.total_rate))
+    }
+
     /// Returns the links that carry traffic, by router, then by neighbor, then in row order.
     pub(super) fn list_links(&self) -> Vec<LinkLoad> {
         let get_routers = |&arc: &ArcId| (self.network.get_receiver(arc), self.network.get_sender(arc));

@@ -20,6 +20,7 @@ impl DryRun<'_> {
             BaseCache::default(),
             self.base.clone().map(|base| Scenario::new(base.network, base.policy, self.version)),
         );
+        let mut initial_base = None;
         for (index, simulation) in phases.iter().enumerate() {
             let (model, mut base) = (simulation.model(), None);
             run.record_phase(simulation.totals().clone(), self.version, run.start, model.network())?;
@@ -43,12 +44,11 @@ impl DryRun<'_> {
                         list_new_unknown_names(&[base.simulation.model().clone(), model.clone()], None);
                 }
             }
-            run.compare_state(
-                Some(index as u32),
-                base.as_ref(),
-                simulation,
-                count_lost_routes(&phases[0], simulation),
-            )?;
+            let base_lost_count = base.as_ref().map_or(0, |base| {
+                count_lost_routes(initial_base.get_or_insert_with(|| base.simulation.clone()), &base.simulation)
+            });
+            let lost_counts = [base_lost_count, count_lost_routes(&phases[0], simulation)];
+            run.compare_state(Some(index as u32), base.as_ref(), simulation, lost_counts)?;
         }
         self.finish_output(run.output)
     }

@@ -107,7 +107,7 @@ impl DryRun<'_> {
             derive_simulation(previous, self.model.clone(), &run.destinations, self.progress)
         });
         run.record_phase(totals, self.version, start, network)?;
-        time_stage("worker: compare", || run.compare_state(Some(0), base.as_ref(), &simulation, 0))?;
+        time_stage("worker: compare", || run.compare_state(Some(0), base.as_ref(), &simulation, [0; 2]))?;
         if let Some(base) = &base {
             let without_events = run.compare_without_events(base, &simulation, bases)?;
             let with_events = [base.simulation.model().clone(), self.model.clone()];
@@ -124,7 +124,7 @@ impl DryRun<'_> {
         let mut run = SliceRun::new(self, slices.clone(), Vec::new());
         let totals = Totals { route_change_count: 0, ..base.simulation.totals().clone() };
         run.record_phase(totals, self.version, run.start, self.model.network())?;
-        run.compare_state(Some(0), None, &base.simulation, 0)?;
+        run.compare_state(Some(0), None, &base.simulation, [0; 2])?;
         Ok(run.output)
     }
 
@@ -197,7 +197,7 @@ impl<'a> SliceRun<'a> {
         let model = derive_model(changed.model(), changed.model().compiled_policy(), &network);
         let Some(model) = self.record_error(None, "the policy does not fit", model)? else { return Ok(None) };
         let (simulation, totals) = derive_simulation(Some(&base.simulation), model.clone(), &destinations, progress);
-        self.compare_state(None, Some(&base), &simulation, 0)?;
+        self.compare_state(None, Some(&base), &simulation, [0; 2])?;
         if let Some(violation) = totals.violations.first() {
             self.output.errors.insert(None, format!("the audit found a violation: {}", violation.kind));
         }
@@ -210,7 +210,7 @@ impl<'a> SliceRun<'a> {
         let create_scenario =
             |model: &Model| Scenario::new(model.network().clone(), model.compiled_policy().clone(), version);
         let mut scenario = create_scenario(simulation.model());
-        let initial = base.is_some().then(|| simulation.clone());
+        let initial = base.as_ref().map(|base| [base.simulation.clone(), simulation.clone()]);
         let mut judged_policy = scenario.policy.clone();
         let mut base = base.map(|base| (create_scenario(base.simulation.model()), base));
         for (index, phase) in (1..).zip(&events.phases) {
@@ -245,8 +245,11 @@ impl<'a> SliceRun<'a> {
                 self.output.unknown_names = self.output.unknown_names.drain(..).merge(names).dedup().collect();
                 self.judge_rollout_without_events(index, simulation.model(), bases)?;
             }
-            let lost_count = initial.as_ref().map_or(0, |initial| count_lost_routes(initial, &simulation));
-            self.compare_state(Some(index), base.as_ref().map(|(_, base)| base), &simulation, lost_count)?;
+            let base = base.as_ref().map(|(_, base)| base);
+            let lost_counts = initial.as_ref().zip(base).map_or([0; 2], |([initial_base, initial], base)| {
+                [count_lost_routes(initial_base, &base.simulation), count_lost_routes(initial, &simulation)]
+            });
+            self.compare_state(Some(index), base, &simulation, lost_counts)?;
         }
         self.output.refused_rollouts.extend(scenario.refused_rollouts);
         Ok(simulation)
@@ -296,7 +299,7 @@ impl<'a> SliceRun<'a> {
         phase: Option<u32>,
         base: Option<&Base>,
         changed: &Simulation,
-        phase_lost_count: u64,
+        [base_phase_lost_count, phase_lost_count]: [u64; 2],
     ) -> Result<()> {
         let DryRun { assertions, overrides, progress, .. } = *self.inputs;
         poll_cancellation();
@@ -315,7 +318,7 @@ impl<'a> SliceRun<'a> {
             }
             false => Vec::new(),
         };
-        self.output.states.insert(phase, StateOutput { comparison, phase_lost_count, claims });
+        self.output.states.insert(phase, StateOutput { comparison, phase_lost_count, base_phase_lost_count, claims });
         Ok(())
     }
 

@@ -4,12 +4,13 @@ use crate::assertions::list_claim_findings;
 use crate::comparison::ComparisonOutput;
 use crate::diff::{BaseEvaluator, CauseFinder};
 use crate::error::Result;
-use crate::gate::{StateFinding, Subject, merge_findings, summarize_names};
+use crate::gate::{StateFinding, Subject, format_count, merge_findings, summarize_names};
 use crate::{AssertionResult, Assertions, DryRunReport, FindingKind, PhaseReport, StateComparison, UndecidedAssertion};
 use itertools::Itertools;
 use metaroute_engine::Totals;
-use metaroute_network::Network;
+use metaroute_network::{Network, Rate, to_mbps};
 use metaroute_policy::Sources;
+use metaroute_report::format_rate;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -42,6 +43,8 @@ pub(super) struct PhaseOutput {
 pub(super) struct StateOutput {
     pub(super) comparison: ComparisonOutput,
     pub(super) phase_lost_count: u64,
+    /// The routes that live routers of the base have in phase 0 and lack in this state.
+    pub(super) base_phase_lost_count: u64,
     /// The results of `never`, which only the first slice has.
     pub(super) claims: Vec<AssertionResult>,
 }
@@ -99,6 +102,7 @@ impl DryRunOutput {
                 Entry::Occupied(mut entry) => {
                     entry.get_mut().comparison.merge(other.comparison);
                     entry.get_mut().phase_lost_count += other.phase_lost_count;
+                    entry.get_mut().base_phase_lost_count += other.base_phase_lost_count;
                     entry.get_mut().claims.extend(other.claims);
                 }
             }
@@ -128,8 +132,8 @@ impl DryRunOutput {
             );
             findings.push((Some(0), StateFinding { count: report.unknown_names.len() as u64, ..finding }));
         }
-        let mut reassignments = Vec::new();
-        for (phase, StateOutput { comparison, phase_lost_count, claims }) in states {
+        let (mut reassignments, mut base_losses) = (Vec::new(), Vec::new());
+        for (phase, StateOutput { comparison, phase_lost_count, base_phase_lost_count, claims }) in states {
             let is_allowed = comparison.exemptions.allows_all(FindingKind::Assertion);
             findings.extend(list_claim_findings(&claims, is_allowed).map(|finding| (phase, finding)));
             let comparison = comparison.finish(assertions, network);
@@ -139,6 +143,7 @@ impl DryRunOutput {
             results.extend(comparison.assertions.into_iter().chain(claims).map(|result| (phase, set_phase(result))));
             if let Some(index) = phase {
                 report.phases[index as usize].traffic = comparison.traffic;
+                base_losses.push((index, base_phase_lost_count, comparison.base_dropped_rate));
             }
             let Some(diff) = comparison.diff else { continue };
             let state = StateComparison {
@@ -168,6 +173,7 @@ impl DryRunOutput {
         let largest =
             reassignments.into_iter().rev().max_by_key(|(phase, moved)| (moved.pairs.count, *phase == Some(0)));
         report.warnings.splice(..0, largest.and_then(|(phase, moved)| moved.format_warning(phase)));
+        report.warnings.extend(describe_base_losses(&base_losses));
         for (phase, error) in errors {
             comparisons.insert(phase, StateComparison { phase, error: Some(error), ..Default::default() });
         }
@@ -186,6 +192,21 @@ impl DryRunOutput {
             ..report
         }
     }
+}
+
+/// Returns a warning if the base loses routes or traffic of phase 0 in a later phase.
+///
+/// Each of `losses` has a phase, the lost route count of the base and its dropped rate. The first is phase 0.
+fn describe_base_losses(losses: &[(u32, u64, Rate)]) -> Option<String> {
+    let (&(_, _, initial_rate), later_losses) = losses.split_first()?;
+    let descriptions = later_losses.iter().filter_map(|&(phase, route_count, dropped_rate)| {
+        let routes = (route_count > 0).then(|| format_count(route_count, "route"));
+        let traffic = (dropped_rate > initial_rate).then(|| format_rate(to_mbps(dropped_rate - initial_rate)));
+        let amounts = routes.into_iter().chain(traffic).join(" and ");
+        (!amounts.is_empty()).then(|| format!("{amounts} in phase {phase}"))
+    });
+    let descriptions = summarize_names(&descriptions.collect_vec())?;
+    Some(format!("the events break the base too: it loses {descriptions}. The gate does not refuse those losses"))
 }
 
 /// Selects one result for each assertion: its first regression, or else its first failure, or else its first warning.

@@ -68,6 +68,10 @@ pub(crate) struct LinkStates<'a> {
 }
 
 impl LinkStates<'_> {
+    pub(crate) fn get_dropped_rate(&self, total_rate: Rate) -> Rate {
+        total_rate - self.delivered_rate
+    }
+
     pub(crate) fn get_mbps(&self, arc: ArcId) -> f64 {
         to_mbps(self.rates[arc as usize])
     }
@@ -104,7 +108,7 @@ impl LinkStates<'_> {
         let busiest_link = self.find_busiest_arc(self.list_loaded_arcs()).map(|arc| self.describe_link(network, arc));
         Traffic {
             delivered_mbps: to_mbps(self.delivered_rate),
-            dropped_mbps: to_mbps(total_rate - self.delivered_rate),
+            dropped_mbps: to_mbps(self.get_dropped_rate(total_rate)),
             max_utilization: self.find_max_utilization(),
             busiest_link,
             unknown_capacity_count: self

@@ -122,6 +122,7 @@ fn each_phase_separates_the_loss_of_the_change_from_that_of_the_events() {
     let states = verdict["comparisons"].as_array().unwrap().iter();
     let losses: Value = states.map(|state| json!([state["phase_lost_count"], state["lost_count"]])).collect();
     assert_eq!(losses, json!([[0, 0], [5, 0], [7, 2]]));
+    assert_contains(&verdict["warnings"], "the base too: it loses 5 routes in phase 1, 5 routes in phase 2.");
 }
 
 #[test]

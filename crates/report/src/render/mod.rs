@@ -19,7 +19,7 @@ pub use explanation::render_explanation;
 use itertools::Itertools;
 pub use sweep::render_sweep;
 use thousands::Separable;
-pub use traffic::format_link;
+pub use traffic::{format_link, format_rate};
 pub use verdict::{render_dry_run, render_outcome, render_simulation, render_verdict};
 
 /// The most candidates, origins or failures of one kind that a rendering lists. JSON has all of them.

@@ -9,7 +9,7 @@ use crate::decision::format_count;
 use crate::*;
 use thousands::Separable;
 
-fn format_rate(mbps: f64) -> String {
+pub fn format_rate(mbps: f64) -> String {
     let (value, unit) = if mbps >= 1000.0 { (mbps / 1000.0, "Gb/s") } else { (mbps, "Mb/s") };
     let scale = if value < 1.0 { 1e6 } else { 10.0 };
     format!("{} {unit}", ((value * scale).round() / scale + 0.0).separate_with_commas())
