@@ -47,8 +47,9 @@ The stages of one verdict in the later run, as medians in ms. A worker's are tho
 - **A single verdict** has no large stage left. Ten stages of 5 to 85 ms are in series, and a wake-up costs more on these machines than on real ones.
 - **A burst** costs each worker 2.4 s of CPU, three times a run from empty tables. It has two wide edits, which every worker specializes
   again (up to 2.3 s beside other tasks) and repairs at about the cost of such a run. Small edits then wait 1.2 s in the median behind them.
-- **On an old base**, the client's stage *send and receive* takes 1.5 to 2 s in every request, against 0.09. The patch refers to the newest version, so
-  the client probably uploads each file that a colleague has changed, the RPKI export among them. We have not confirmed that.
+- **On an old base**, the client's stage *send and receive* takes 1.5 to 2 s in every request, against 0.09. The patch referred to the newest version, so
+  the client uploaded each file that a colleague had changed. It now refers to the edit's base. On one machine, with a base three RPKI refreshes old, that
+  stage fell from 88 to 177 ms to 15 to 42 ms, for five edits with the two clients alternating. The 136 machines have not run this change.
 - **Rollouts** still wait at barriers for half of their time, and the busiest worker has up to 14 times the mean. After the replacement, a drain took
   6.4 s with a mean of 0.18 s of routing, and 2.4 s on the busiest.
 

@@ -76,8 +76,8 @@ pub trait ControlPlane: NetworkReader {
     /// Returns this controller's own knowledge, with no I/O.
     fn get_leadership(&self) -> Leadership;
 
-    /// Returns the `Sources` of the newest version that this controller has applied.
-    fn get_policy_blob(&self) -> Option<metaroute_protocol::Blob>;
+    /// Returns the `Sources` of `version`, or else of the newest version that this controller has applied. It blocks on the disk.
+    fn read_policy_blob(&self, version: Option<u64>) -> Option<metaroute_protocol::Blob>;
 
     /// Fails while this controller lacks an entry that another node has seen, and has no leader to get it from.
     fn check_log(&self) -> ApiResult<()> {

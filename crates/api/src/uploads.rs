@@ -23,6 +23,8 @@ type Fields<'a, F, P> = (&'a mut Option<F>, &'a mut Option<P>);
 
 /// A request that can have a policy.
 pub(crate) trait Upload: Send + 'static {
+    fn base(&self) -> &Base;
+
     fn policy_mut(&mut self) -> Fields<'_, Sources, PolicyPatch>;
 
     fn network_mut(&mut self) -> Option<Fields<'_, NetworkFiles<SourceText>, NetworkPatch>> {
@@ -33,6 +35,10 @@ pub(crate) trait Upload: Send + 'static {
 macro_rules! implement_upload {
     ($($request:ident $(with $network:ident)?),*) => {
         $(impl Upload for $request {
+            fn base(&self) -> &Base {
+                &self.base
+            }
+
             fn policy_mut(&mut self) -> Fields<'_, Sources, PolicyPatch> {
                 (&mut self.policy, &mut self.policy_patch)
             }
@@ -56,19 +62,24 @@ pub(crate) fn shorten_request<R: Upload>(
         let byte_count = texts.iter().map(|text| text.len()).sum();
         (MIN_PATCHED_BYTES..=max_bytes).contains(&byte_count)
     };
+    // Against the newest version, the patch would also undo each change that a colleague has deployed since the base.
+    let Base { base_version, policy_checkout, .. } = request.base();
+    let version = base_version.or(policy_checkout.as_ref().map(Checkout::get_recorded_version));
     let (policy, patch) = request.policy_mut();
     if let Some(sources) =
         policy.as_ref().filter(|sources| should_patch(sources.files.values().collect(), MAX_SOURCE_BYTES))
     {
         let groups = FileGroups::new(sources);
+        let parameter = version.map(|version| format!("&version={version}")).unwrap_or_default();
         let PolicyChunks { base, hashes, unchanged_groups } =
-            fetch_chunks(&format!("/v1/policy-chunks?group_hashes={}", groups.hashes))?;
+            fetch_chunks(&format!("/v1/policy-chunks?group_hashes={}{parameter}", groups.hashes))?;
         if !base.is_empty() {
             let list_parts = create_encoder(&hashes);
             let files = groups.list_files(&unchanged_groups, false);
             let files =
                 files.map(|(name, text)| list_parts(text.clone()).map(|parts| (name.clone(), parts))).try_collect()?;
-            (*patch, *policy) = (Some(PolicyPatch { base, root: sources.root.clone(), files, unchanged_groups }), None);
+            (*patch, *policy) =
+                (Some(PolicyPatch { base, version, root: sources.root.clone(), files, unchanged_groups }), None);
         }
     }
     if let Some((network, patch)) = request.network_mut()
@@ -151,9 +162,9 @@ impl<T> RecentBases<T> {
 }
 
 impl ChunkIndexes {
-    /// `newest` is a `Sources`.
-    pub(crate) fn list_policy_chunks(&self, newest: Option<Blob>, group_hashes: &str) -> ApiResult<PolicyChunks> {
-        let (base, groups) = self.load_policy(newest)?;
+    /// `policy` is a `Sources`.
+    pub(crate) fn list_policy_chunks(&self, policy: Option<Blob>, group_hashes: &str) -> ApiResult<PolicyChunks> {
+        let (base, groups) = self.load_policy(policy)?;
         let unchanged_groups = groups.list_equal_groups(group_hashes);
         let ChunkIndex { summary, .. } = ChunkIndex::from_groups(base, &groups, &unchanged_groups);
         Ok(PolicyChunks { unchanged_groups, ..summary })
@@ -173,12 +184,17 @@ impl ChunkIndexes {
     }
 
     /// The inverse of [`shorten_request`].
-    pub(crate) fn expand_request<R: Upload>(&self, mut request: R, newest: Option<Blob>) -> ApiResult<R> {
+    pub(crate) fn expand_request<R: Upload>(
+        &self,
+        mut request: R,
+        read_policy: impl FnOnce(Option<u64>) -> Option<Blob>,
+    ) -> ApiResult<R> {
         let (policy, patch) = request.policy_mut();
         *policy = policy.take().map(Sources::normalize_files);
-        if let Some(PolicyPatch { base, root, files, unchanged_groups }) = patch.take() {
+        if let Some(PolicyPatch { base, version, root, files, unchanged_groups }) = patch.take() {
             let entry = self.policies.find_entry(&base);
-            let (own_base, groups) = entry.map_or_else(|| self.load_policy(newest.filter(|_| !base.is_empty())), Ok)?;
+            let (own_base, groups) =
+                entry.map_or_else(|| self.load_policy(read_policy(version).filter(|_| !base.is_empty())), Ok)?;
             let index = ChunkIndex::from_groups(own_base, &groups, &unchanged_groups);
             let mut build_file = index.create_decoder("policy", policy.is_some(), &base, MAX_SOURCE_BYTES)?;
             let files = files.into_iter().map(|(name, parts)| build_file(parts).map(|text| (name, text)));
@@ -310,7 +326,22 @@ mod tests {
         let request = shorten_request(request, |path| fetch_chunks(&indexes, &newest, path)).unwrap();
         let file_count = request.policy_patch.as_ref().unwrap().files.len();
         assert!(file_count < 200, "file_count is {file_count}");
-        assert!(indexes.expand_request(request, newest).unwrap().policy == Some(new));
+        assert!(indexes.expand_request(request, |_| newest).unwrap().policy == Some(new));
+    }
+
+    #[test]
+    fn patch_refers_to_the_base_of_the_edit_even_if_that_has_left_the_cache() {
+        let rules = create_rules();
+        let [base, edit] = ["b", "edited"].map(|text| create_sources(&[("a.mr", &rules), ("b.mr", text)]));
+        let blob = Some(Blob::from_value(base));
+        let base = Base { base_version: Some(7), ..Base::default() };
+        let request = VerifyRequest { policy: Some(edit.clone()), base, ..VerifyRequest::default() };
+        let fetch_base =
+            |path: &str| fetch_chunks(&ChunkIndexes::default(), &blob, path.strip_suffix("&version=7").unwrap());
+        let request = shorten_request(request, fetch_base).unwrap();
+        assert!(serde_json::to_string(&request).unwrap().len() < 2_000);
+        let request = ChunkIndexes::default().expand_request(request, |version| blob.filter(|_| version == Some(7)));
+        assert!(request.unwrap().policy == Some(edit));
     }
 
     #[test]
@@ -322,12 +353,12 @@ mod tests {
         let (indexes, newest) = (ChunkIndexes::default(), Some(Blob::from_value(base.clone())));
         let network = Some(NetworkFiles { links: edited.into(), ..NetworkFiles::default() });
         let previous = Some(NetworkFiles { links: rules.as_str().into(), ..NetworkFiles::default() });
-        indexes.expand_request(VerifyRequest { network: previous, ..VerifyRequest::default() }, None).unwrap();
+        indexes.expand_request(VerifyRequest { network: previous, ..VerifyRequest::default() }, |_| None).unwrap();
         let request = VerifyRequest { policy: Some(new.clone()), network: network.clone(), ..VerifyRequest::default() };
         let request = shorten_request(request, |path| fetch_chunks(&indexes, &newest, path));
         let body = serde_json::to_string(&request.unwrap()).unwrap();
         assert!(body.len() < rules.len() / 20, "{} bytes", body.len());
-        let request: VerifyRequest = indexes.expand_request(serde_json::from_str(&body).unwrap(), newest).unwrap();
+        let request: VerifyRequest = indexes.expand_request(serde_json::from_str(&body).unwrap(), |_| newest).unwrap();
         let result = request.policy.unwrap();
         assert!(request.network == network);
         assert!(result == new);

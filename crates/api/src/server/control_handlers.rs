@@ -39,14 +39,15 @@ pub(super) async fn check_source(Input(sources): Input<Sources>) -> ApiResult<Js
     run_computation(move || SourceReport::from_sources(&sources.normalize_files()).map(Json)).await
 }
 
-/// The chunks of the newest policy, which a `policy_patch` may refer to
+/// The chunks of a version's policy, which a `policy_patch` may refer to
 #[utoipa::path(get, path = "/v1/policy-chunks", params(ChunksQuery), responses((status = OK, body = PolicyChunks)))]
 pub(super) async fn list_policy_chunks(
     plane: Plane,
     indexes: Extension<Arc<ChunkIndexes>>,
     query: QueryInput<ChunksQuery>,
 ) -> ApiResult<Json<PolicyChunks>> {
-    run_computation(move || indexes.list_policy_chunks(plane.get_policy_blob(), &query?.group_hashes).map(Json)).await
+    let ChunksQuery { group_hashes, version } = query?.0;
+    run_computation(move || indexes.list_policy_chunks(plane.read_policy_blob(version), &group_hashes).map(Json)).await
 }
 
 /// The chunks of the last submitted inventory, which a `network_patch` may refer to
@@ -63,8 +64,10 @@ impl<T: Upload + DeserializeOwned> FromRequest<Arc<dyn ControlPlane>> for Expand
 
     async fn from_request(request: Request, plane: &Arc<dyn ControlPlane>) -> ApiResult<Self> {
         let indexes = request.extensions().get::<Arc<ChunkIndexes>>().cloned().expect("the router adds the extension");
-        let (Input(body), newest) = (Input::from_request(request, plane).await?, plane.get_policy_blob());
-        let expansion = tokio::task::spawn_blocking(move || indexes.expand_request(body, newest).map(Self));
+        let (Input(body), plane) = (Input::from_request(request, plane).await?, plane.clone());
+        let expansion = tokio::task::spawn_blocking(move || {
+            indexes.expand_request(body, |version| plane.read_policy_blob(version)).map(Self)
+        });
         expansion.await.map_err(ApiError::internal)?
     }
 }

@@ -173,7 +173,7 @@ impl NetworkReader for MockController {
 
 #[async_trait]
 impl ControlPlane for MockController {
-    fn get_policy_blob(&self) -> Option<metaroute_protocol::Blob> {
+    fn read_policy_blob(&self, _: Option<u64>) -> Option<metaroute_protocol::Blob> {
         None
     }
 

@@ -141,9 +141,12 @@ impl ControlPlane for Service {
         self.0.consensus.get_leadership()
     }
 
-    fn get_policy_blob(&self) -> Option<metaroute_protocol::Blob> {
-        let state = self.0.get_state();
-        state.blobs.get(state.get_active()?.sources)
+    fn read_policy_blob(&self, version: Option<u64>) -> Option<metaroute_protocol::Blob> {
+        let history = crate::history::HistoryReader { environment: &self.0, state: &self.0.get_state() };
+        // The request itself reports a base that cannot be read.
+        let earlier = version.filter(|&version| version < history.state.get_committed_version());
+        let blob = earlier.and_then(|version| history.read_policy(&history.read_version(version).ok()?).ok());
+        blob.or_else(|| history.state.get_committed_policy())
     }
 
     fn check_log(&self) -> ApiResult<()> {

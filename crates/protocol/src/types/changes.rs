@@ -119,6 +119,8 @@ pub struct PolicyChunks {
 pub struct ChunksQuery {
     /// The hash of each group of the client's files, in hex.
     pub group_hashes: String,
+    /// The version whose chunks to list. The default, also for an unknown version, is the newest.
+    pub version: Option<u64>,
 }
 
 /// A policy whose unchanged parts refer to [`PolicyChunks`].
@@ -126,6 +128,9 @@ pub struct ChunksQuery {
 #[serde(deny_unknown_fields)]
 pub struct PolicyPatch {
     pub base: String,
+    /// As in the [`ChunksQuery`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<u64>,
     pub root: String,
     pub files: BTreeMap<String, Vec<FilePart>>,
     /// As in [`PolicyChunks`]. The policy also has the base's files of these groups.
