@@ -3,7 +3,7 @@
 use super::{
     Consensus, ReplicatedState,
     database::{Database, read_value, write_value},
-    restart_gate::PeerReport,
+    restart_barrier::PeerReport,
 };
 use metaroute_protocol::{ControllerId, LogPosition};
 use metaroute_transport::BootId;

@@ -49,8 +49,8 @@ impl<S: ReplicatedState> Consensus<S> {
     /// As the leader, lists the last acknowledged entry of each follower that answers.
     fn list_matched_indexes(&self) -> anyhow::Result<Vec<Option<u64>>> {
         let replication = self.get_raft()?.metrics().borrow_watched().replication.clone().unwrap_or_default();
-        let gate = self.gate.borrow();
-        let log_ids = gate.peers.keys().filter_map(|&number| replication.get(&number.into()));
+        let barrier = self.restart_barrier.borrow();
+        let log_ids = barrier.peers.keys().filter_map(|&number| replication.get(&number.into()));
         Ok(log_ids.map(|log_id| log_id.map(|log_id| log_id.index)).collect())
     }
 }

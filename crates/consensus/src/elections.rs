@@ -1,6 +1,6 @@
 //! The pace of elections, and the transfer of the leadership to a controller that can serve better.
 
-use super::{Consensus, ReplicatedState, database::DiskState, log_store::VoteWrite, restart_gate::PeerReport};
+use super::{Consensus, ReplicatedState, database::DiskState, log_store::VoteWrite, restart_barrier::PeerReport};
 use futures_util::future::join_all;
 use metaroute_protocol::{ControllerId, LogPosition};
 use metaroute_transport::NodeId;
@@ -100,7 +100,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 peer.has_caught_up(position) && !(peer.is_damaged && number < self.id.number)
             };
             if self.is_damaged()
-                && peers.len() == self.gate.borrow().peer_count
+                && peers.len() == self.restart_barrier.borrow().peer_count
                 && peers.iter().all(is_ready)
                 && peers.values().any(|peer| peer.is_elected && !peer.is_damaged)
             {

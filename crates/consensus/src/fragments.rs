@@ -1,6 +1,6 @@
 //! A large command is split over consecutive entries, so that the size of every entry is bounded.
 
-use super::types::{LogId, Proposal};
+use super::types::{CommandEntry, LogId};
 use bytes::Bytes;
 use metaroute_protocol::encode_value;
 use metaroute_transport::decode_message;
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use std::io;
 
 pub(crate) const MAX_FRAGMENT_BYTES: usize = 1 << 20;
-/// The `term` of a [`Proposal`] whose `command` is an encoded [`Fragment`]. No leader has this term.
+/// The `term` of a [`CommandEntry`] whose `command` is an encoded [`Fragment`]. No leader has this term.
 const FRAGMENT_TAG: u64 = u64::MAX;
 
 #[derive(Serialize, Deserialize)]
@@ -19,12 +19,12 @@ struct Fragment {
     bytes: Bytes,
 }
 
-/// Yields the proposals for a non-empty `command`. It takes effect only if no other entry is between them.
-pub(crate) fn split_command(term: u64, command: Bytes) -> impl Iterator<Item = Proposal> {
+/// Yields the entries for a non-empty `command`. It takes effect only if no other entry is between them.
+pub(crate) fn split_command(term: u64, command: Bytes) -> impl Iterator<Item = CommandEntry> {
     let command_length = command.len();
     (0..command_length).step_by(MAX_FRAGMENT_BYTES).map(move |offset| {
         let bytes = command.slice(offset..command_length.min(offset + MAX_FRAGMENT_BYTES));
-        Proposal { term: FRAGMENT_TAG, command: encode_value(&Fragment { term, offset, command_length, bytes }) }
+        CommandEntry { term: FRAGMENT_TAG, command: encode_value(&Fragment { term, offset, command_length, bytes }) }
     })
 }
 
@@ -40,17 +40,21 @@ pub(crate) enum Assembly {
     Complete(Bytes),
     /// Further fragments are expected.
     Incomplete,
-    /// The proposal is for another term, or continues an interrupted command.
+    /// The entry is for another term, or continues an interrupted command.
     Discarded,
 }
 
 impl Assembler {
-    pub(crate) fn add_proposal(&mut self, log_id: LogId, proposal: Proposal) -> io::Result<Assembly> {
+    pub(crate) fn add_command_entry(&mut self, log_id: LogId, command_entry: CommandEntry) -> io::Result<Assembly> {
         let (Self { mut buffer, next_index }, term) = (std::mem::take(self), log_id.leader_id.term);
-        if proposal.term != FRAGMENT_TAG {
-            return Ok(if proposal.term == term { Assembly::Complete(proposal.command) } else { Assembly::Discarded });
+        if command_entry.term != FRAGMENT_TAG {
+            return Ok(if command_entry.term == term {
+                Assembly::Complete(command_entry.command)
+            } else {
+                Assembly::Discarded
+            });
         }
-        let fragment: Fragment = decode_message(&proposal.command)?;
+        let fragment: Fragment = decode_message(&command_entry.command)?;
         let is_continuation = fragment.offset == buffer.len() && log_id.index == next_index;
         if fragment.term != term || !(fragment.offset == 0 || is_continuation) {
             return Ok(Assembly::Discarded);

@@ -1,10 +1,10 @@
 //! The check that a backup, or a controller's database, is whole.
 
 use super::{
+    attesters::ATTESTER_SETS_KEY,
     database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, RECORDS, read_unchecked_value},
     restore::{DISCARDED_VERSIONS_KEY, PENDING_HISTORY_KEY},
     state_machine::HISTORY_IDS_KEY,
-    witnesses::WITNESS_SETS_KEY,
 };
 use anyhow::{Context, ensure};
 use metaroute_protocol::HistoryId;
@@ -66,7 +66,7 @@ pub fn has_backup_content(path: &Path) -> bool {
         let store = redb::Builder::new().set_cache_size(CACHE_BYTES).open_read_only(path)?;
         let has_key = |key| read_unchecked_value::<()>(&store, key).map(|value| value.is_some());
         // A legacy backup has every key of its database, and only the cluster ID distinguishes them.
-        let is_database = !is_legacy_format(&store)? && (has_key(WITNESS_SETS_KEY)? || has_key(PENDING_HISTORY_KEY)?);
+        let is_database = !is_legacy_format(&store)? && (has_key(ATTESTER_SETS_KEY)? || has_key(PENDING_HISTORY_KEY)?);
         Ok(has_key(CLUSTER_ID_KEY)? && !is_database)
     };
     catch_database_panic(inspect_file).unwrap_or(false)

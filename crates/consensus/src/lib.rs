@@ -1,5 +1,7 @@
-//! The replicated log: `openraft` on `redb`, behind a gate for controllers that may have lost data.
+//! The replicated log: `openraft` on `redb`, behind a barrier for controllers that may have lost data.
 
+mod attester_sets;
+mod attesters;
 mod backup;
 mod boot_log;
 mod checksums;
@@ -20,7 +22,7 @@ mod model_check;
 mod network;
 mod peers;
 mod read_barrier;
-mod restart_gate;
+mod restart_barrier;
 mod restore;
 mod samples;
 mod shared_ages;
@@ -31,9 +33,8 @@ mod stored_history;
 #[cfg(test)]
 mod tests;
 mod types;
-mod witness_sets;
-mod witnesses;
 
+pub use attesters::NO_ATTESTERS;
 pub use commit_evidence::{CommitEvidence, decide_commit};
 pub use counters::Counters;
 pub use database::FILE_NAME as DATABASE_FILE_NAME;
@@ -45,8 +46,8 @@ pub use samples::SAMPLE_POLL_INTERVAL;
 pub use shared_ages::{AgeTable, RolloutAge};
 pub use stored_history::StoredHistory;
 pub use types::{Applied, Record, ReplicatedState, WorkerAddresses, WorkerSet};
-pub use witnesses::NO_WITNESSES;
 
+use attester_sets::AttesterSets;
 use database::{Database, read_value, write_value};
 use fragments::{MAX_FRAGMENT_BYTES, split_command};
 use log_store::LogStore;
@@ -57,7 +58,7 @@ use metaroute_protocol::{
 use metaroute_transport::{BootId, ClusterConfig, Endpoint, NodeId, Role, load_database};
 use network::Network;
 use openraft::{Instant as _, LinearizerOption, Raft, ReadPolicy, async_runtime::WatchReceiver, errors::ForwardReason};
-use restart_gate::{LogBound, RestartGate, WorkerReport};
+use restart_barrier::{LogBound, RestartBarrier, WorkerReport};
 use state_machine::StateMachine;
 use std::{
     collections::BTreeMap,
@@ -67,8 +68,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::watch;
-use types::{LogId, Proposal, RaftTypes, Vote};
-use witness_sets::WitnessSets;
+use types::{CommandEntry, LogId, RaftTypes, Vote};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -79,23 +79,23 @@ pub struct Consensus<S: ReplicatedState> {
     database: Database,
     log_store: LogStore,
     state_machine: StateMachine<S>,
-    gate: watch::Sender<RestartGate>,
+    restart_barrier: watch::Sender<RestartBarrier>,
     peers: watch::Sender<BTreeMap<NodeId, peers::PeerHealth>>,
     /// The convergence history, oldest first.
     samples: watch::Sender<Vec<ConvergenceSample>>,
     pub rollout_ages: watch::Sender<AgeTable>,
     read_barrier: tokio::sync::Mutex<read_barrier::ReadBarrier>,
-    /// Held exclusively while the fragments of a command are proposed, which keeps them consecutive.
-    proposal_lock: tokio::sync::RwLock<()>,
+    /// Held exclusively while the fragments of a command are appended, which keeps them consecutive.
+    append_lock: tokio::sync::RwLock<()>,
     /// The newest entry that this process has reported as durable, and the vote of the leader that it answered.
     last_acknowledgment: watch::Sender<Option<(Vote, Option<LogId>)>>,
     /// The position that the workers are asked to store.
     requested_position: watch::Sender<LogPosition>,
-    /// The newest entry of which this controller is a witness.
-    witnessed_position: watch::Sender<LogPosition>,
-    /// The newest entry that most controllers have witnessed at this process's request. Locked during a request.
+    /// The newest entry of which this controller is an attester.
+    attested_position: watch::Sender<LogPosition>,
+    /// The newest entry that most controllers have attested at this process's request. Locked during a request.
     majority_position: tokio::sync::Mutex<LogPosition>,
-    /// A term, and a value of `witnessed_position` whose entry the leader of that term is known to have.
+    /// A term, and a value of `attested_position` whose entry the leader of that term is known to have.
     verified_term: watch::Sender<(u64, LogPosition)>,
     /// The history of a restore that this controller has yet to complete.
     pending_history_id: watch::Sender<Option<HistoryId>>,
@@ -106,11 +106,11 @@ pub struct Consensus<S: ReplicatedState> {
     /// A committed entry that this controller lacks, possibly because it lags, and a node that has seen it.
     missing_entry: watch::Sender<Option<(NodeId, LogPosition)>>,
     /// A node that has seen a committed entry that most controllers lack, including this one.
-    lost_entry_witness: watch::Sender<Option<NodeId>>,
+    lost_entry_attester: watch::Sender<Option<NodeId>>,
     reachable_worker_count: watch::Sender<usize>,
-    /// See [`restart_gate::PeerReport::stopped_workers`].
+    /// See [`restart_barrier::PeerReport::stopped_workers`].
     stopped_workers: watch::Sender<Vec<(WorkerId, BootId)>>,
-    /// Set once the gate is passed.
+    /// Set once the barrier is passed.
     raft: OnceLock<Raft<RaftTypes, StateMachine<S>>>,
 }
 
@@ -124,24 +124,25 @@ impl<S: ReplicatedState> Consensus<S> {
         let database = Database::open(directory, &config.cluster_id)?;
         let pending_history_id: Option<HistoryId> = read_value(&database.begin_read()?, restore::PENDING_HISTORY_KEY)?;
         let is_restore_blocked = read_value(&database.begin_read()?, late_writes::RESTORE_BLOCKED_KEY)? == Some(true);
-        let witnessed_position = read_value(&database.begin_read()?, witnesses::WITNESSED_KEY)?.unwrap_or_default();
-        let witnessed_position = watch::Sender::new(witnessed_position);
+        let attested_position = read_value(&database.begin_read()?, attesters::ATTESTED_KEY)?.unwrap_or_default();
+        let attested_position = watch::Sender::new(attested_position);
         let log_store = LogStore::load(database.clone())?;
         let last_position = log_store.get_last_log_id().map(types::to_position).unwrap_or_default();
         let boot_log = boot_log::BootLog::record_start(&database, last_position)?;
-        let mut gate = RestartGate {
+        let mut barrier = RestartBarrier {
             peer_count: config.get_nodes(Role::Controller).count() - 1,
             is_disk_empty: log_store.get_last_log_id().is_none(),
-            disk_position: last_position.max(*witnessed_position.borrow()),
-            witness_sets: read_value(&database.begin_read()?, witnesses::WITNESS_SETS_KEY)?.unwrap_or_default(),
-            ..RestartGate::default()
+            disk_position: last_position.max(*attested_position.borrow()),
+            attester_sets: read_value(&database.begin_read()?, attesters::ATTESTER_SETS_KEY)?.unwrap_or_default(),
+            ..RestartBarrier::default()
         };
-        if gate.is_disk_empty && gate.witness_sets == WitnessSets::default() {
-            let sets = WitnessSets::create_initial(config.get_nodes(Role::Worker).map(|node| node.id.number).collect());
-            gate.witness_sets = sets.clone();
+        if barrier.is_disk_empty && barrier.attester_sets == AttesterSets::default() {
+            let sets =
+                AttesterSets::create_initial(config.get_nodes(Role::Worker).map(|node| node.id.number).collect());
+            barrier.attester_sets = sets.clone();
             // Writes are ordered, so this is durable before the first vote or entry.
             database
-                .submit_edit(move |transaction| write_value(transaction, witnesses::WITNESS_SETS_KEY, &sets), drop)?;
+                .submit_edit(move |transaction| write_value(transaction, attesters::ATTESTER_SETS_KEY, &sets), drop)?;
         }
         Ok(Self {
             id,
@@ -149,7 +150,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 config,
                 endpoint,
                 required_position: watch::Sender::default(),
-                witnessed_position: witnessed_position.subscribe(),
+                attested_position: attested_position.subscribe(),
                 #[cfg(test)]
                 latency: watch::Sender::default(),
                 #[cfg(test)]
@@ -158,30 +159,30 @@ impl<S: ReplicatedState> Consensus<S> {
             log_store,
             state_machine: StateMachine::load(database.clone())?,
             database,
-            gate: watch::Sender::new(gate),
+            restart_barrier: watch::Sender::new(barrier),
             peers: watch::Sender::default(),
             samples: watch::Sender::default(),
             rollout_ages: watch::Sender::default(),
             read_barrier: Default::default(),
-            proposal_lock: Default::default(),
+            append_lock: Default::default(),
             last_acknowledgment: watch::Sender::default(),
             missing_entry: watch::Sender::default(),
             requested_position: watch::Sender::default(),
-            witnessed_position,
+            attested_position,
             pending_history_id: watch::Sender::new(pending_history_id),
             is_restore_blocked: watch::Sender::new(is_restore_blocked && pending_history_id.is_some()),
             boot_log: watch::Sender::new(boot_log),
             worker_summary: watch::Sender::default(),
             majority_position: Default::default(),
             verified_term: watch::Sender::default(),
-            lost_entry_witness: watch::Sender::default(),
+            lost_entry_attester: watch::Sender::default(),
             reachable_worker_count: watch::Sender::default(),
             stopped_workers: watch::Sender::default(),
             raft: OnceLock::new(),
         })
     }
 
-    /// Passes the restart gate and runs Raft. It returns only if the storage fails.
+    /// Passes the restart barrier and runs Raft. It returns only if the storage fails.
     pub async fn run(&self) -> anyhow::Result<()> {
         let peers = self.list_controller_ids().filter(|&id| id != self.id).map(|id| self.poll_peer(id));
         let watch_nodes = async {
@@ -189,13 +190,13 @@ impl<S: ReplicatedState> Consensus<S> {
                 futures_util::future::join_all(peers),
                 self.watch_for_missing_entries(),
                 self.watch_for_lost_entries(),
-                self.maintain_witnesses()
+                self.maintain_attesters()
             ))
         };
         tokio::try_join!(self.database.supervise_writer(), self.run_raft(), watch_nodes).map(drop)
     }
 
-    /// Passes a worker's knowledge of the log to the restart gate.
+    /// Passes a worker's knowledge of the log to the restart barrier.
     pub fn observe_worker(&self, worker: WorkerId, status: &WorkerStatus) {
         let bound = LogBound { term: status.term, position: status.confirmed.max(status.stored.unwrap_or_default()) };
         let stored_position = status.stored_confirmed.max(status.stored.unwrap_or_default());
@@ -203,7 +204,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let directive_position = status.replaced_confirmed.unwrap_or(status.confirmed);
         let report = WorkerReport { bound, stored_position, directive_position, other_positions };
         self.worker_summary.send_modify(|summary| summary.add_worker(status));
-        self.gate.send_modify(|gate| gate.workers.extend([(worker, report)]));
+        self.restart_barrier.send_modify(|barrier| barrier.workers.extend([(worker, report)]));
     }
 
     /// Subscribes to this controller's applied state.
@@ -242,26 +243,26 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Returns once `command` is committed and applied here. After an error it may still be committed.
-    pub async fn propose_command(&self, term: u64, command: &S::Command) -> ApiResult<LogPosition> {
+    pub async fn append_command(&self, term: u64, command: &S::Command) -> ApiResult<LogPosition> {
         // Encoding copies a whole inventory, which must not delay heartbeats.
         let command = tokio::task::block_in_place(|| encode_value(command));
         if command.len() <= MAX_FRAGMENT_BYTES {
-            let _guard = self.proposal_lock.read().await;
-            return self.commit_proposal(term, Proposal { term, command }).await;
+            let _guard = self.append_lock.read().await;
+            return self.commit_command_entry(term, CommandEntry { term, command }).await;
         }
-        let _guard = self.proposal_lock.write().await;
+        let _guard = self.append_lock.write().await;
         let mut position = LogPosition::default();
-        for proposal in split_command(term, command) {
-            position = self.commit_proposal(term, proposal).await?;
+        for command_entry in split_command(term, command) {
+            position = self.commit_command_entry(term, command_entry).await?;
         }
         Ok(position)
     }
 
-    async fn commit_proposal(&self, term: u64, proposal: Proposal) -> ApiResult<LogPosition> {
+    async fn commit_command_entry(&self, term: u64, command_entry: CommandEntry) -> ApiResult<LogPosition> {
         let raft = self.get_raft()?;
-        let write_proposal = async {
+        let write_command_entry = async {
             loop {
-                let result = raft.client_write(proposal.clone()).await;
+                let result = raft.client_write(command_entry.clone()).await;
                 // With a long round trip, the lease lapses between acknowledgments. Raft then appends nothing.
                 let refusal = result.as_ref().err().and_then(|error| error.forward_to_leader());
                 if refusal.is_none_or(|refusal| refusal.reason != ForwardReason::LeaseExpired) {
@@ -271,7 +272,7 @@ impl<S: ReplicatedState> Consensus<S> {
             }
         };
         let response = tokio::select! {
-            response = write_proposal => response,
+            response = write_command_entry => response,
             // `client_write` has no timeout, and a leader without a quorum does not step down.
             () = self.wait_for_leadership_loss() => None,
         };

@@ -90,8 +90,8 @@ impl LogStore {
     ) -> io::Result<Vec<(LogPosition, C)>> {
         let (mut assembler, mut commands) = (Assembler::default(), Vec::new());
         for entry in self.list_entries(applied) {
-            if let EntryPayload::Normal(proposal) = entry.payload
-                && let Assembly::Complete(bytes) = assembler.add_proposal(entry.log_id, proposal)?
+            if let EntryPayload::Normal(command_entry) = entry.payload
+                && let Assembly::Complete(bytes) = assembler.add_command_entry(entry.log_id, command_entry)?
             {
                 commands.push((to_position(entry.log_id), decode_message(&bytes)?));
             }
@@ -197,7 +197,7 @@ pub(crate) fn write_compacted_log(transaction: &redb::WriteTransaction, log_id: 
 }
 
 fn get_command_length(entry: &Entry) -> usize {
-    if let EntryPayload::Normal(proposal) = &entry.payload { proposal.command.len() } else { 0 }
+    if let EntryPayload::Normal(command_entry) = &entry.payload { command_entry.command.len() } else { 0 }
 }
 
 /// Not `retain_in`, which allocates new pages for each deletion and frees none until its end.

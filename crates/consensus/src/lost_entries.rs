@@ -17,16 +17,16 @@ impl<S: ReplicatedState> Consensus<S> {
         if self.is_restore_stalled() {
             self.check_restore()?;
         }
-        let witness = *self.lost_entry_witness.borrow();
-        match witness.filter(|_| self.get_leadership().leader.is_none()) {
-            Some(witness) => Err(ApiError::unavailable(self.describe_lost_entry(witness))),
+        let attester = *self.lost_entry_attester.borrow();
+        match attester.filter(|_| self.get_leadership().leader.is_none()) {
+            Some(attester) => Err(ApiError::unavailable(self.describe_lost_entry(attester))),
             None => Ok(()),
         }
     }
 
     /// Whether `worker` has seen an entry that this controller lacks.
     pub fn has_seen_lost_entry(&self, worker: WorkerId) -> bool {
-        let report = self.gate.borrow().workers.get(&worker).copied();
+        let report = self.restart_barrier.borrow().workers.get(&worker).copied();
         let mut positions = report.into_iter().flat_map(|report| report.list_positions());
         positions.any(|position| !self.contains_position(position))
     }
@@ -50,16 +50,16 @@ impl<S: ReplicatedState> Consensus<S> {
         let mut was_suspended = false;
         loop {
             let missing_entry = *self.missing_entry.borrow();
-            let witness = match missing_entry {
-                Some((witness, position)) if !self.is_history_superseded() && self.is_entry_lost(position).await => {
-                    Some(witness)
+            let attester = match missing_entry {
+                Some((attester, position)) if !self.is_history_superseded() && self.is_entry_lost(position).await => {
+                    Some(attester)
                 }
                 _ => None,
             };
-            self.lost_entry_witness.send_replace(witness);
-            let suspension = witness.filter(|_| self.raft.get().is_some_and(|raft| raft.is_leader()));
-            if let Some(witness) = suspension.filter(|_| !was_suspended) {
-                tracing::error!("{}", self.describe_lost_entry(witness));
+            self.lost_entry_attester.send_replace(attester);
+            let suspension = attester.filter(|_| self.raft.get().is_some_and(|raft| raft.is_leader()));
+            if let Some(attester) = suspension.filter(|_| !was_suspended) {
+                tracing::error!("{}", self.describe_lost_entry(attester));
             }
             was_suspended = suspension.is_some();
             tokio::time::sleep(self.network.config.settings.heartbeat_interval()).await;
@@ -67,7 +67,7 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Whether a majority that includes this controller lacks the entry at `position`. A majority had stored it before
-    /// any witness saw it, and the two majorities intersect, so this is true only if a disk has lost the entry.
+    /// any attester saw it, and the two majorities intersect, so this is true only if a disk has lost the entry.
     pub(crate) async fn is_entry_lost(&self, position: LogPosition) -> bool {
         let peers = self.list_controller_ids().filter(|&id| id != self.id);
         let responses: FuturesUnordered<_> =
@@ -79,17 +79,17 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Fails if this controller has continued from an old disk, and `candidate` would overwrite the resulting entries.
     pub(crate) async fn verify_candidate(&self, candidate: NodeId) -> anyhow::Result<()> {
-        let report = self.gate.borrow().peers.get(&candidate.number).cloned();
-        if report.is_none_or(|report| !self.contains_position(report.witnessed_position)) {
+        let report = self.restart_barrier.borrow().peers.get(&candidate.number).cloned();
+        if report.is_none_or(|report| !self.contains_position(report.attested_position)) {
             let position = self.watch_state().borrow().position;
             self.require_entry(candidate, position).await?;
         }
         Ok(())
     }
 
-    /// Fails if `leader` would overwrite an entry that this controller has witnessed.
+    /// Fails if `leader` would overwrite an entry that this controller has attested.
     pub(crate) async fn verify_leader(&self, leader: NodeId, term: u64) -> anyhow::Result<()> {
-        let position = *self.witnessed_position.borrow();
+        let position = *self.attested_position.borrow();
         // The terms of two histories are in random order, so an earlier term is verified too.
         if position != LogPosition::default()
             && term != position.term
@@ -109,20 +109,20 @@ impl<S: ReplicatedState> Consensus<S> {
 
     fn find_missing_entry(&self) -> Option<(NodeId, LogPosition)> {
         let (peers, workers) = {
-            let gate = self.gate.borrow();
-            (gate.peers.clone(), gate.workers.clone())
+            let barrier = self.restart_barrier.borrow();
+            (barrier.peers.clone(), barrier.workers.clone())
         };
         let peer_entries =
-            peers.into_iter().map(|(number, report)| (NodeId::controller(number), report.witnessed_position));
+            peers.into_iter().map(|(number, report)| (NodeId::controller(number), report.attested_position));
         let worker_entries = workers.into_iter().flat_map(|(worker, report)| {
             report.list_positions().map(move |position| (NodeId::worker(worker), position))
         });
         peer_entries.chain(worker_entries).find(|&(_, position)| !self.contains_position(position))
     }
 
-    fn describe_lost_entry(&self, witness: NodeId) -> String {
+    fn describe_lost_entry(&self, attester: NodeId) -> String {
         format!(
-            "{witness} has seen a write that {} lacks: start the other controllers, and if this persists, run \
+            "{attester} has seen a write that {} lacks: start the other controllers, and if this persists, run \
              `cluster restore`",
             self.id
         )

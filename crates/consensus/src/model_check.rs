@@ -1,17 +1,17 @@
-//! A model check of [`RestartGate`] and [`WitnessSets`] while workers are added and evicted, and leaders change.
+//! A model check of [`RestartBarrier`] and [`AttesterSets`] while workers are added and evicted, and leaders change.
 //!
 //! Raft is abstracted to a committed log of which each controller has a prefix. One write is confirmed at any point. In
 //! every later state, any two controllers may restart, one with an old disk, and hear from any set of workers.
 
-use super::restart_gate::{LogBound, PeerReport, REPORT_TIMEOUT, RestartGate, WorkerReport};
-use super::witness_sets::WitnessSets;
+use super::attester_sets::AttesterSets;
+use super::restart_barrier::{LogBound, PeerReport, REPORT_TIMEOUT, RestartBarrier, WorkerReport};
 use itertools::{Itertools, iproduct};
 use metaroute_protocol::{LogPosition, WorkerId};
 use stateright::{Checker, Model, Property};
 use std::collections::BTreeSet;
 
 const FIRST_POSITION: LogPosition = LogPosition { term: 1, index: 0 };
-const SAFETY: &str = "the gate requires every confirmed write";
+const SAFETY: &str = "the barrier requires every confirmed write";
 
 /// A deliberate fault, which shows that the check can fail.
 #[derive(Clone, Copy, PartialEq)]
@@ -21,7 +21,7 @@ enum Bug {
     SkipReplication,
 }
 
-struct GateModel {
+struct BarrierModel {
     initial_worker_count: WorkerId,
     max_worker: WorkerId,
     max_index: u64,
@@ -32,9 +32,9 @@ struct GateModel {
 #[derive(Clone, Debug, PartialEq, Hash)]
 struct Controller {
     last_position: LogPosition,
-    sets: WitnessSets,
+    sets: AttesterSets,
     /// The last sets that it sent as a leader, and which controllers have stored them. A deposed leader keeps sending.
-    request: Option<(WitnessSets, [bool; 3])>,
+    request: Option<(AttesterSets, [bool; 3])>,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -42,8 +42,8 @@ struct Cluster {
     controllers: [Controller; 3],
     leader: usize,
     members: BTreeSet<WorkerId>,
-    /// The confirmed write, and the sets from which its witnesses were chosen.
-    confirmed: Option<(LogPosition, WitnessSets)>,
+    /// The confirmed write, and the sets from which its attesters were chosen.
+    confirmed: Option<(LogPosition, AttesterSets)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -71,13 +71,13 @@ enum Action {
     },
 }
 
-impl Model for GateModel {
+impl Model for BarrierModel {
     type State = Cluster;
     type Action = Action;
 
     fn init_states(&self) -> Vec<Cluster> {
         let members = BTreeSet::from_iter(1..=self.initial_worker_count);
-        let sets = WitnessSets::default().plan_successor(FIRST_POSITION, members.clone(), false);
+        let sets = AttesterSets::default().plan_successor(FIRST_POSITION, members.clone(), false);
         let controller = Controller { last_position: FIRST_POSITION, sets, request: None };
         vec![Cluster { controllers: [(); 3].map(|()| controller.clone()), leader: 0, members, confirmed: None }]
     }
@@ -114,7 +114,7 @@ impl Model for GateModel {
             Action::Confirm => {
                 let is_faulty = self.bug == Some(Bug::ConfirmWithNewestMembers);
                 let sets = if is_faulty { [cluster.members.clone()].into() } else { sets.sets.clone() };
-                cluster.confirmed = Some((position, WitnessSets { position, sets }));
+                cluster.confirmed = Some((position, AttesterSets { position, sets }));
             }
             Action::PlanSets => {
                 let is_shared = *request == Some((sets.clone(), [true; 3]));
@@ -162,8 +162,8 @@ impl Cluster {
     }
 }
 
-impl GateModel {
-    /// Whether a controller with an old disk can pass the gate beside one that lacks the write, and vote for it.
+impl BarrierModel {
+    /// Whether a controller with an old disk can pass the barrier beside one that lacks the write, and vote for it.
     fn can_lose_write(&self, cluster: &Cluster) -> bool {
         let Some((write, write_sets)) = &cluster.confirmed else { return false };
         let initial_sets = &self.init_states()[0].controllers[0].sets;
@@ -171,15 +171,15 @@ impl GateModel {
         let peers = cluster.controllers.iter().filter(|peer| peer.last_position < *write);
         let quorums = (1..=self.max_worker)
             .powerset()
-            .filter(|witnesses| create_gate(write_sets, witnesses.iter().copied(), *write).is_witnessed(*write));
-        iproduct!(quorums, peers, old_sets).any(|(witnesses, peer, old_sets)| {
-            let uninformed = (1..=self.max_worker).filter(|worker| !witnesses.contains(worker));
-            let mut gate = create_gate(old_sets, uninformed, FIRST_POSITION);
-            gate.witness_sets.adopt_sets(&peer.sets);
+            .filter(|attesters| create_barrier(write_sets, attesters.iter().copied(), *write).is_attested(*write));
+        iproduct!(quorums, peers, old_sets).any(|(attesters, peer, old_sets)| {
+            let uninformed = (1..=self.max_worker).filter(|worker| !attesters.contains(worker));
+            let mut barrier = create_barrier(old_sets, uninformed, FIRST_POSITION);
+            barrier.attester_sets.adopt_sets(&peer.sets);
             // The worst case: nothing shows that the disk is old.
-            gate.disk_position = gate.witness_sets.position;
-            gate.peers.insert(1, PeerReport { bound: create_bound(peer.last_position), ..PeerReport::default() });
-            gate.compute_bound(REPORT_TIMEOUT).is_some_and(|bound| bound.position < *write)
+            barrier.disk_position = barrier.attester_sets.position;
+            barrier.peers.insert(1, PeerReport { bound: create_bound(peer.last_position), ..PeerReport::default() });
+            barrier.compute_bound(REPORT_TIMEOUT).is_some_and(|bound| bound.position < *write)
         })
     }
 }
@@ -188,8 +188,12 @@ fn create_bound(position: LogPosition) -> LogBound {
     LogBound { term: position.term, position }
 }
 
-/// Returns a gate to which `workers` have reported `position`.
-fn create_gate(sets: &WitnessSets, workers: impl Iterator<Item = WorkerId>, position: LogPosition) -> RestartGate {
+/// Returns a barrier to which `workers` have reported `position`.
+fn create_barrier(
+    sets: &AttesterSets,
+    workers: impl Iterator<Item = WorkerId>,
+    position: LogPosition,
+) -> RestartBarrier {
     let report = WorkerReport {
         bound: create_bound(position),
         stored_position: position,
@@ -197,23 +201,25 @@ fn create_gate(sets: &WitnessSets, workers: impl Iterator<Item = WorkerId>, posi
         other_positions: [position; 2],
     };
     let workers = workers.map(|worker| (worker, report)).collect();
-    RestartGate { peer_count: 2, workers, witness_sets: sets.clone(), ..RestartGate::default() }
+    RestartBarrier { peer_count: 2, workers, attester_sets: sets.clone(), ..RestartBarrier::default() }
 }
 
 #[test]
 fn one_old_disk_loses_no_write_while_workers_and_leaders_change() {
     for (initial_worker_count, max_worker, max_index, max_term) in [(1, 2, 3, 2), (2, 3, 3, 1), (3, 4, 2, 2)] {
-        let checker =
-            GateModel { initial_worker_count, max_worker, max_index, max_term, bug: None }.checker().spawn_bfs().join();
+        let checker = BarrierModel { initial_worker_count, max_worker, max_index, max_term, bug: None }
+            .checker()
+            .spawn_bfs()
+            .join();
         println!("{} states with {max_worker} workers", checker.unique_state_count());
         checker.assert_properties();
     }
 }
 
 #[test]
-fn each_step_of_a_change_of_witnesses_is_necessary() {
+fn each_step_of_a_change_of_attesters_is_necessary() {
     for bug in [Bug::ConfirmWithNewestMembers, Bug::SkipJointStep, Bug::SkipReplication].map(Some) {
-        let model = GateModel { initial_worker_count: 3, max_worker: 4, max_index: 2, max_term: 1, bug };
+        let model = BarrierModel { initial_worker_count: 3, max_worker: 4, max_index: 2, max_term: 1, bug };
         model.checker().spawn_bfs().join().assert_any_discovery(SAFETY);
     }
 }

@@ -2,14 +2,14 @@
 
 use super::{
     Counters, WorkerSet,
+    attester_sets::AttesterSets,
     fragments::MAX_FRAGMENT_BYTES,
     late_writes::WriteReport,
-    restart_gate::PeerReport,
+    restart_barrier::PeerReport,
     samples::SampleDigest,
     shared_ages::RolloutAge,
     snapshot::{Snapshot, SnapshotData},
     types::{RaftTypes, Record, SnapshotMeta, Vote, to_position},
-    witness_sets::WitnessSets,
 };
 use metaroute_protocol::{Bytes, ConvergenceSample, LogPosition};
 use metaroute_transport::{ClusterConfig, Connection, Endpoint, NodeId, encode_message};
@@ -36,7 +36,7 @@ pub(crate) enum Request {
     /// Answered by the leader's applied position, once a quorum has confirmed the leadership.
     ReadPosition,
     /// Answered by `()`, once the sets and their position are durable.
-    WitnessPosition(WitnessSets),
+    AttestPosition(AttesterSets),
     /// Answered by a `bool`.
     ContainsPosition(LogPosition),
     AppendEntries(AppendEntriesRequest<RaftTypes>),
@@ -62,17 +62,17 @@ pub(crate) enum Request {
     /// Answered by a [`WriteReport`].
     ReadWrites,
     /// Answered by `()`, once it is durable that the entry at this position is committed.
-    WitnessEntry(LogPosition),
+    AttestEntry(LogPosition),
 }
 
 #[derive(Clone)]
 pub(crate) struct Network {
     pub(crate) config: Arc<ClusterConfig>,
     pub(crate) endpoint: Endpoint,
-    /// The restart gate's bound on the entries that this controller may have forgotten.
+    /// The restart barrier's bound on the entries that this controller may have forgotten.
     pub(crate) required_position: watch::Sender<LogPosition>,
-    /// The newest entry of which this controller is a witness.
-    pub(crate) witnessed_position: watch::Receiver<LogPosition>,
+    /// The newest entry of which this controller is an attester.
+    pub(crate) attested_position: watch::Receiver<LogPosition>,
     /// Simulates a distant peer.
     #[cfg(test)]
     pub(crate) latency: watch::Sender<Duration>,
@@ -84,8 +84,8 @@ pub(crate) struct Network {
 impl Network {
     /// Returns the position that the log of any leader must reach.
     pub(crate) fn get_required_position(&self) -> LogPosition {
-        let witnessed_position = *self.witnessed_position.borrow();
-        witnessed_position.max(*self.required_position.borrow())
+        let attested_position = *self.attested_position.borrow();
+        attested_position.max(*self.required_position.borrow())
     }
 
     pub(crate) fn is_eligible(&self, request: &VoteRequest<RaftTypes>) -> bool {
@@ -129,12 +129,12 @@ impl PeerClient {
         self.exchange_messages(Request::ReadWrites).await
     }
 
-    pub(crate) async fn witness_position(mut self, sets: WitnessSets) -> io::Result<()> {
-        self.exchange_messages(Request::WitnessPosition(sets)).await
+    pub(crate) async fn attest_position(mut self, sets: AttesterSets) -> io::Result<()> {
+        self.exchange_messages(Request::AttestPosition(sets)).await
     }
 
-    pub(crate) async fn witness_entry(mut self, position: LogPosition) -> io::Result<()> {
-        self.exchange_messages(Request::WitnessEntry(position)).await
+    pub(crate) async fn attest_entry(mut self, position: LogPosition) -> io::Result<()> {
+        self.exchange_messages(Request::AttestEntry(position)).await
     }
 
     pub(crate) async fn contains_position(mut self, position: LogPosition) -> io::Result<bool> {
@@ -207,7 +207,7 @@ impl PeerClient {
         client.exchange_messages(Request::InstallSnapshot { vote, meta }).await
     }
 
-    /// A candidate counts its own vote, so it must pass its own gate too.
+    /// A candidate counts its own vote, so it must pass its own barrier too.
     async fn request_vote(
         &mut self,
         request: VoteRequest<RaftTypes>,

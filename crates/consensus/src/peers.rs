@@ -4,7 +4,7 @@ use super::{
     Consensus,
     database::DiskState,
     network::Request,
-    restart_gate::{LogBound, PeerReport, REPORT_TIMEOUT},
+    restart_barrier::{LogBound, PeerReport, REPORT_TIMEOUT},
     snapshot::{IncomingArchive, Snapshot, SnapshotData},
     types::{ReplicatedState, Vote, to_position},
 };
@@ -91,16 +91,16 @@ impl<S: ReplicatedState> Consensus<S> {
                 if report.is_elected && report.disk_state == DiskState::Stalled {
                     self.database.probe_disk();
                 }
-                // The gate must not count a report without its sets. Older ones are refused, and a failed write is fatal.
-                if report.witness_sets != self.get_witness_sets() {
-                    drop(self.store_witness_sets(&report.witness_sets).await);
+                // The barrier must not count a report without its sets. Older ones are refused, and a failed write is fatal.
+                if report.attester_sets != self.get_attester_sets() {
+                    drop(self.store_attester_sets(&report.attester_sets).await);
                 }
-                self.gate.send_modify(|gate| gate.peers.extend([(peer.number, report.clone())]));
+                self.restart_barrier.send_modify(|barrier| barrier.peers.extend([(peer.number, report.clone())]));
                 if !report.is_recovering {
                     interval = self.network.config.settings.heartbeat_interval();
                 }
             } else if report_time.elapsed() > REPORT_TIMEOUT {
-                self.gate.send_modify(|gate| _ = gate.peers.remove(&peer.number));
+                self.restart_barrier.send_modify(|barrier| _ = barrier.peers.remove(&peer.number));
             }
             self.peers.send_modify(|peers| {
                 peers.entry(peer).and_modify(|health| health.received_at = None);
@@ -116,10 +116,10 @@ impl<S: ReplicatedState> Consensus<S> {
         let vote = self.log_store.get_vote();
         let term = vote.map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
-        let (raft, witness_sets) = (self.raft.get(), self.get_witness_sets());
+        let (raft, attester_sets) = (self.raft.get(), self.get_attester_sets());
         let intact_peers = self.list_current_reports().into_iter().filter(|(_, peer)| peer.can_lead());
         // A guard in the expression below would live until its end, and a second `borrow` would then deadlock with a writer.
-        let witnessed_position = *self.witnessed_position.borrow();
+        let attested_position = *self.attested_position.borrow();
         let boot_id = self.boot_log.borrow().own_ids[0];
         let is_restore_blocked = *self.is_restore_blocked.borrow();
         let reachable_worker_count = *self.reachable_worker_count.borrow();
@@ -130,8 +130,8 @@ impl<S: ReplicatedState> Consensus<S> {
             is_elected: raft.is_some_and(|raft| raft.is_leader())
                 && vote == Some(Vote::new_committed(term, self.id.number.into())),
             is_recovering: raft.is_none() || position < Some(self.network.get_required_position()),
-            witnessed_position,
-            witness_sets,
+            attested_position,
+            attester_sets,
             pid: std::process::id(),
             boot_id,
             pending_history_id,
@@ -154,17 +154,17 @@ impl<S: ReplicatedState> Consensus<S> {
         archive: &mut Option<IncomingArchive>,
         state: &mut Vec<u8>,
     ) -> anyhow::Result<Bytes> {
-        let raft = self.raft.get().context("this controller has not passed the restart gate");
+        let raft = self.raft.get().context("this controller has not passed the restart barrier");
         let create_archive = || IncomingArchive::new(self.database.clone());
         Ok(match request {
             Request::Report => encode_message(&self.build_report()),
             Request::ReadPosition => encode_message(&self.confirm_read_position().await?),
-            Request::WitnessPosition(sets) => {
-                self.witness_position(&sets).await?;
+            Request::AttestPosition(sets) => {
+                self.attest_position(&sets).await?;
                 encode_message(&())
             }
-            Request::WitnessEntry(position) => {
-                self.witness_entry(position).await?;
+            Request::AttestEntry(position) => {
+                self.attest_entry(position).await?;
                 encode_message(&())
             }
             Request::ContainsPosition(position) => encode_message(&self.contains_position(position)),

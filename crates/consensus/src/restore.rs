@@ -1,20 +1,20 @@
 //! The second step of a restore, at the next start of the restored controller.
 //!
 //! `cluster restore` sees only the disks of one machine, so it leaves the new history pending. The controller then
-//! learns which numbers the other nodes have used, and has all controllers witness a start above them. From then on none
+//! learns which numbers the other nodes have used, and has all controllers attest a start above them. From then on none
 //! of them leads or votes with the old history, whichever of them crashes.
 
 use super::{
     Consensus, Counters, ReplicatedState, WorkerSet,
+    attester_sets::AttesterSets,
     checksums::TableWriter,
     database::{VALUES, read_value},
     lineage::Lineage,
     log_store::LogStore,
-    restart_gate::PeerReport,
+    restart_barrier::PeerReport,
     startup::NO_CONTROLLER,
     state_machine::StateMachine,
     types::{Record, Vote},
-    witness_sets::WitnessSets,
 };
 use anyhow::Context;
 use futures_util::future::try_join_all;
@@ -74,7 +74,7 @@ impl HistorySummary {
 
     fn add_controller(&mut self, report: &PeerReport) {
         let counters = Counters { term: report.bound.term, ..Counters::default() };
-        let positions = [report.bound.position, report.witnessed_position, report.witness_sets.position];
+        let positions = [report.bound.position, report.attested_position, report.attester_sets.position];
         self.counters = positions.map(Counters::from).into_iter().fold(self.counters.merge(counters), Counters::merge);
         self.ids.extend(report.history_ids.iter().chain(&report.pending_history_id));
     }
@@ -139,10 +139,10 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(crate) fn check_restore(&self) -> ApiResult<()> {
         let is_pending = self.pending_history_id.borrow().is_some();
         let own = is_pending.then(|| (self.id, *self.is_restore_blocked.borrow()));
-        let gate = self.gate.borrow();
-        let peer = gate
+        let barrier = self.restart_barrier.borrow();
+        let peer = barrier
             .find_restoring_peer()
-            .map(|number| (NodeId::controller(number), gate.peers[&number].is_restore_blocked));
+            .map(|number| (NodeId::controller(number), barrier.peers[&number].is_restore_blocked));
         let message = match own.or(peer) {
             Some((id, false)) => format!("{id} has a restored backup, and waits until all controllers run"),
             Some((id, true)) => format!(
@@ -159,7 +159,7 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(crate) fn is_restore_stalled(&self) -> bool {
         let peers = self.list_current_reports();
         *self.is_restore_blocked.borrow()
-            || peers.len() < self.gate.borrow().peer_count
+            || peers.len() < self.restart_barrier.borrow().peer_count
             || peers.values().any(|peer| peer.is_restore_blocked)
     }
 
@@ -195,7 +195,7 @@ impl<S: ReplicatedState> Consensus<S> {
 
     fn has_all_worker_reports(&self) -> bool {
         let workers = self.watch_state().borrow().state.list_workers();
-        let has_all_statuses = workers.iter().all(|worker| self.gate.borrow().workers.contains_key(worker));
+        let has_all_statuses = workers.iter().all(|worker| self.restart_barrier.borrow().workers.contains_key(worker));
         let summary = self.worker_summary.borrow();
         has_all_statuses && summary.worker_set.position >= summary.manifest_position
     }
@@ -204,10 +204,10 @@ impl<S: ReplicatedState> Consensus<S> {
     fn has_history_started(&self, history_id: HistoryId) -> bool {
         self.state_machine.list_history_ids().contains(&history_id)
             || self.worker_summary.borrow().ids.contains(&history_id)
-            || self.gate.borrow().peers.values().any(|peer| peer.history_ids.contains(&history_id))
+            || self.restart_barrier.borrow().peers.values().any(|peer| peer.history_ids.contains(&history_id))
     }
 
-    /// Has all controllers witness the start of a history above every number that a node reports, and returns it.
+    /// Has all controllers attest the start of a history above every number that a node reports, and returns it.
     async fn fence_old_histories(&self, history_id: HistoryId) -> anyhow::Result<HistoryStart<S>> {
         let peers = Vec::from_iter(self.list_controller_ids().filter(|&id| id != self.id));
         let mut clients = Vec::from_iter(peers.iter().map(|&id| self.network.create_client(id)));
@@ -230,7 +230,7 @@ impl<S: ReplicatedState> Consensus<S> {
         anyhow::ensure!(!*self.is_restore_blocked.borrow(), "the restore is blocked");
         let mut state = S::clone(&self.watch_state().borrow().state);
         let position = summary.counters.plan_successor().get_position();
-        self.store_on_all_controllers(&WitnessSets::default().plan_successor(position, state.list_witnesses(), false))
+        self.store_on_all_controllers(&AttesterSets::default().plan_successor(position, state.list_attesters(), false))
             .await?;
 
         // The old history can commit nothing now, so these are final.

@@ -1,9 +1,9 @@
-//! The start of Raft: passing the restart gate, and catching up.
+//! The start of Raft: passing the restart barrier, and catching up.
 
 use super::{
     Consensus, POLL_INTERVAL, ReplicatedState,
     compaction::MAX_LOG_ENTRY_COUNT,
-    restart_gate::LogBound,
+    restart_barrier::LogBound,
     types::{Entry, LogId, Vote, to_position},
 };
 use futures_util::FutureExt;
@@ -24,7 +24,7 @@ pub(crate) const NO_CONTROLLER: u64 = 0;
 impl<S: ReplicatedState> Consensus<S> {
     pub(crate) async fn run_raft(&self) -> anyhow::Result<()> {
         self.complete_restore().await?;
-        let mut bound = self.pass_gate().await;
+        let mut bound = self.pass_restart_barrier().await;
         let mut log_store = self.log_store.clone();
         let start_position = bound.position.max(log_store.get_last_log_id().map(to_position).unwrap_or_default());
         // Only one controller starts the first election, which therefore has no split vote.
@@ -65,19 +65,19 @@ impl<S: ReplicatedState> Consensus<S> {
         .map(drop)
     }
 
-    async fn pass_gate(&self) -> LogBound {
+    async fn pass_restart_barrier(&self) -> LogBound {
         tracing::info!("waiting for the other nodes to report their logs");
         let start = Instant::now();
         loop {
             let (bound, may_miss_term) = {
-                let gate = self.gate.borrow();
-                (gate.compute_bound(start.elapsed()), gate.may_miss_term())
+                let barrier = self.restart_barrier.borrow();
+                (barrier.compute_bound(start.elapsed()), barrier.may_miss_term())
             };
             if let Some(mut bound) = bound {
                 if may_miss_term {
                     bound.term += rand::random_range(TERM_SKIP_RANGE);
                 }
-                tracing::info!(?bound, own = ?self.build_report().bound, "passed the restart gate");
+                tracing::info!(?bound, own = ?self.build_report().bound, "passed the restart barrier");
                 return bound;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -88,7 +88,7 @@ impl<S: ReplicatedState> Consensus<S> {
     async fn lower_required_position(&self) {
         let start = Instant::now();
         while self.build_report().is_recovering {
-            if let Some(bound) = self.gate.borrow().compute_bound(start.elapsed()) {
+            if let Some(bound) = self.restart_barrier.borrow().compute_bound(start.elapsed()) {
                 self.network.required_position.send_modify(|position| *position = bound.position.min(*position));
             }
             tokio::time::sleep(self.network.config.settings.heartbeat_interval()).await;
@@ -108,7 +108,7 @@ fn build_raft_config(settings: &Settings) -> openraft::Config {
         // That would silence a leader whose round trip exceeds half of its lease. One that can send but not receive is
         // silent anyway, because each connection has one request at a time.
         quorum_loss_probe_interval: None,
-        // The restart gate makes it safe for a follower's log to shrink.
+        // The restart barrier makes it safe for a follower's log to shrink.
         allow_log_reversion: Some(true),
         backoff: Some("20ms ...200ms".to_owned()),
         snapshot_policy: openraft::SnapshotPolicy::LogsSinceLast(MAX_LOG_ENTRY_COUNT),

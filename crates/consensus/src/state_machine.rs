@@ -213,7 +213,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         let mut assembler = self.assembler.lock().unwrap_or_else(PoisonError::into_inner);
         let (mut command, mut membership) = (None, None);
         match entry.payload {
-            EntryPayload::Normal(proposal) => match assembler.add_proposal(entry.log_id, proposal)? {
+            EntryPayload::Normal(command_entry) => match assembler.add_command_entry(entry.log_id, command_entry)? {
                 Assembly::Complete(bytes) => command = Some(decode_message(&bytes)?),
                 Assembly::Incomplete => return Ok(()),
                 Assembly::Discarded => {}

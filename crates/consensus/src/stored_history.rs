@@ -2,6 +2,7 @@
 
 use super::{
     CommitEvidence, Counters, HistorySummary, Record, ReplicatedState,
+    attesters::ATTESTED_KEY,
     boot_log::{BOOT_LOG_KEY, BootLog},
     database::{Database, read_value, write_value},
     late_writes::{KNOWN_BOOT_IDS_KEY, KNOWN_LINEAGES_KEY, RESTORE_BLOCKED_KEY},
@@ -10,7 +11,6 @@ use super::{
     restore::{HistoryStart, KNOWN_WORKERS_KEY, PENDING_HISTORY_KEY, read_worker_set},
     state_machine::{COMMITTED_KEY, StateMachine},
     types::to_position,
-    witnesses::WITNESSED_KEY,
 };
 use metaroute_protocol::{Bytes, ControllerId, HistoryId, LogPosition};
 use std::{collections::BTreeSet, ops::RangeInclusive, path::Path};
@@ -38,7 +38,7 @@ impl<S: ReplicatedState> StoredHistory<S> {
         let positions = [
             self.log_store.get_vote().map(|vote| LogPosition { term: vote.leader_id.term, index: 0 }),
             self.log_store.get_last_log_id().max(self.machine.get_last_log_id()).map(to_position),
-            read_value(&transaction, WITNESSED_KEY)?,
+            read_value(&transaction, ATTESTED_KEY)?,
         ];
         let state = self.machine.compute_final_state(&self.log_store)?;
         let pending_id: Option<HistoryId> = read_value(&transaction, PENDING_HISTORY_KEY)?;
@@ -76,7 +76,7 @@ impl<S: ReplicatedState> StoredHistory<S> {
             applied.map(to_position),
             proven_command.map(|(_, (position, _))| *position),
             read_value(&transaction, COMMITTED_KEY)?,
-            read_value(&transaction, WITNESSED_KEY)?,
+            read_value(&transaction, ATTESTED_KEY)?,
         ];
         let committed =
             positions.into_iter().flatten().filter(|&position| lineage.has_entry(position) == Some(true)).max();

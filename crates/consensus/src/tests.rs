@@ -4,7 +4,7 @@ mod restores;
 mod reverted_machines;
 mod stalled_disks;
 
-use super::{compaction::*, witness_sets::WitnessSets, *};
+use super::{attester_sets::AttesterSets, compaction::*, *};
 use metaroute_transport::{Settings, create_local_cluster};
 use openraft::storage::RaftLogStorage;
 use std::{collections::BTreeSet, fs, path::PathBuf, time::Instant};
@@ -72,8 +72,8 @@ impl Controllers {
         let mut controllers = Self::create();
         (1..=3).for_each(|number| controllers.start_node(number));
         for (_, node) in controllers.nodes.values() {
-            let read_sets = || read_value(&node.database.begin_read().unwrap(), witnesses::WITNESS_SETS_KEY).unwrap();
-            wait_for(|| read_sets().filter(|sets: &WitnessSets| sets.has_only(&[1].into()) && !sets.is_initial()));
+            let read_sets = || read_value(&node.database.begin_read().unwrap(), attesters::ATTESTER_SETS_KEY).unwrap();
+            wait_for(|| read_sets().filter(|sets: &AttesterSets| sets.has_only(&[1].into()) && !sets.is_initial()));
         }
         controllers
     }
@@ -113,8 +113,8 @@ impl Controllers {
             let (number, term) = self.find_leader()?;
             let (runtime, node) = &self.nodes[&number];
             let Applied { position, state } = node.watch_state().borrow().clone();
-            let propose_command = || runtime.block_on(node.propose_command(term, &vec![0; length].into())).ok();
-            state.contains(&length).then_some(position).or_else(propose_command)
+            let append_command = || runtime.block_on(node.append_command(term, &vec![0; length].into())).ok();
+            state.contains(&length).then_some(position).or_else(append_command)
         })
     }
 
@@ -206,33 +206,33 @@ fn old_disk_and_lagging_follower_elect_no_leader() {
 }
 
 #[test]
-fn entry_that_a_controller_lacks_needs_workers_as_witnesses() {
+fn entry_that_a_controller_lacks_needs_workers_as_attesters() {
     let mut controllers = Controllers::start();
     controllers.commit_command(1);
     controllers.wait_for_state(&[1]);
-    let wait_for_witnesses = |controllers: &Controllers| {
+    let wait_for_attesters = |controllers: &Controllers| {
         let (runtime, node) = &controllers.nodes[&wait_for(|| controllers.find_leader()).0];
         let position = node.watch_state().borrow().position;
-        node.request_witnesses(position);
-        runtime.block_on(node.wait_for_witnesses(position)).map_err(|error| error.kind)
+        node.request_attesters(position);
+        runtime.block_on(node.wait_for_attesters(position)).map_err(|error| error.kind)
     };
-    wait_for(|| wait_for_witnesses(&controllers).ok());
+    wait_for(|| wait_for_attesters(&controllers).ok());
     controllers.kill_node(3);
     let confirmed = controllers.commit_command(2);
     let mut status = WorkerStatus { confirmed, ..WorkerStatus::default() };
     controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
-    assert_eq!(wait_for_witnesses(&controllers), Err(metaroute_api::ErrorKind::Unavailable), "the client must retry");
+    assert_eq!(wait_for_attesters(&controllers), Err(metaroute_api::ErrorKind::Unavailable), "the client must retry");
     status.stored_confirmed = confirmed;
     controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
-    wait_for(|| wait_for_witnesses(&controllers).ok());
+    wait_for(|| wait_for_attesters(&controllers).ok());
 }
 
 #[test]
-fn one_round_of_witness_requests_covers_all_applied_entries() {
+fn one_round_of_attester_requests_covers_all_applied_entries() {
     let mut controllers = Controllers::start();
     controllers.commit_command(1);
     controllers.wait_for_state(&[1]);
-    wait_for(|| controllers.nodes.values().all(|(_, node)| !node.get_witness_sets().is_initial()).then_some(()));
+    wait_for(|| controllers.nodes.values().all(|(_, node)| !node.get_attester_sets().is_initial()).then_some(()));
     controllers.kill_node(3);
     let [first, confirmed] = [2, 3].map(|length| controllers.commit_command(length));
     controllers.wait_for_state(&[1, 2, 3]);
@@ -240,10 +240,10 @@ fn one_round_of_witness_requests_covers_all_applied_entries() {
     controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
     wait_for(|| {
         let (runtime, node) = &controllers.nodes[&controllers.find_leader()?.0];
-        runtime.block_on(node.wait_for_witnesses(first)).ok()
+        runtime.block_on(node.wait_for_attesters(first)).ok()
     });
     for (number, (_, node)) in &controllers.nodes {
-        assert!(*node.witnessed_position.borrow() >= confirmed, "controller-{number} needs another request");
+        assert!(*node.attested_position.borrow() >= confirmed, "controller-{number} needs another request");
     }
 }
 
@@ -252,7 +252,7 @@ fn command_of_an_earlier_term_is_skipped() {
     let controllers = Controllers::start();
     let (leader, term) = wait_for(|| controllers.find_leader());
     let (runtime, node) = &controllers.nodes[&leader];
-    assert!(runtime.block_on(node.propose_command(term - 1, &Bytes::new())).is_err());
+    assert!(runtime.block_on(node.append_command(term - 1, &Bytes::new())).is_err());
     controllers.commit_command(1);
     controllers.wait_for_state(&[1]);
 }
@@ -291,7 +291,7 @@ fn check_log_retention(lengths: impl IntoIterator<Item = usize>) {
     let follower_runtime = Runtime::new().unwrap();
     serve_peers(&follower_runtime, Arc::new(controllers.open_node(3).unwrap()));
     for (_, node) in controllers.nodes.values() {
-        wait_for(|| node.gate.borrow().peers.get(&3)?.is_recovering.then_some(()));
+        wait_for(|| node.restart_barrier.borrow().peers.get(&3)?.is_recovering.then_some(()));
     }
     let (leader, _) = wait_for(|| controllers.find_leader());
     // A follower compacts its log, so it must not become the leader.
@@ -324,7 +324,7 @@ fn snapshot_between_fragments_loses_none_and_an_interrupted_command_is_discarded
     let (leader, term) = wait_for(|| controllers.find_leader());
     let (runtime, node) = &controllers.nodes[&leader];
     let create_fragments = |length| split_command(term, encode_value(&Bytes::from(vec![0; length])));
-    let commit_fragment = |proposal| _ = runtime.block_on(node.commit_proposal(term, proposal)).unwrap();
+    let commit_fragment = |command_entry| _ = runtime.block_on(node.commit_command_entry(term, command_entry)).unwrap();
 
     let mut fragments = create_fragments(MAX_FRAGMENT_BYTES + 1);
     commit_fragment(fragments.next().unwrap());
@@ -361,7 +361,7 @@ fn slow_writes_cause_no_election() {
             .unwrap();
     }
     let (runtime, node) = &controllers.nodes[&wait_for(|| controllers.find_leader()).0];
-    runtime.block_on(node.propose_command(start.term, &vec![0; 2].into())).unwrap();
+    runtime.block_on(node.append_command(start.term, &vec![0; 2].into())).unwrap();
     assert_eq!(controllers.commit_command(3).term, start.term);
 }
 
@@ -373,7 +373,7 @@ fn lagging_controller_reports_no_lost_entry() {
     controllers.kill_node(3);
     let confirmed = controllers.commit_command(2);
     (1..=2).for_each(|number| controllers.kill_node(number));
-    // With no `stored_confirmed`, neither controller passes the gate, so controller 3 cannot catch up.
+    // With no `stored_confirmed`, neither controller passes the barrier, so controller 3 cannot catch up.
     let status = WorkerStatus { confirmed, term: confirmed.term, ..WorkerStatus::default() };
     for number in [3, 2] {
         controllers.start_node(number);
@@ -401,10 +401,10 @@ fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
     }
     controllers.kill_node(3);
     (1..=3).for_each(|number| controllers.start_node(number));
-    let witnessed = controllers.commit_command(2);
+    let attested = controllers.commit_command(2);
     controllers.wait_for_state(&[1, 2]);
     let (runtime, node) = &controllers.nodes[&3];
-    runtime.block_on(node.witness_position(&WitnessSets { position: witnessed, ..node.get_witness_sets() })).unwrap();
+    runtime.block_on(node.attest_position(&AttesterSets { position: attested, ..node.get_attester_sets() })).unwrap();
     (1..=3).for_each(|number| controllers.kill_node(number));
 
     for (number, disk) in old_disks {
@@ -415,7 +415,7 @@ fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
             &WorkerStatus { confirmed: stored_confirmed, stored_confirmed, ..WorkerStatus::default() },
         );
     }
-    assert!(controllers.commit_command(3).term < witnessed.term);
+    assert!(controllers.commit_command(3).term < attested.term);
     controllers.wait_for_state(&[1, 3]);
     let (leader, _) = wait_for(|| controllers.find_leader());
     controllers.start_node(3);
@@ -426,7 +426,7 @@ fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
     std::thread::sleep(4 * controllers.config.settings.election_timeout());
     assert_eq!(controllers.find_leader(), None);
     assert_eq!(*controllers.nodes[&(3 - leader)].1.watch_state().borrow().state, [1, 3]);
-    assert!(controllers.nodes[&3].1.contains_position(witnessed));
+    assert!(controllers.nodes[&3].1.contains_position(attested));
 }
 
 #[test]
@@ -440,16 +440,16 @@ fn failed_write_outside_of_raft_stops_the_controller() {
 }
 
 #[test]
-fn workers_of_the_configuration_are_witnesses_before_any_leader_chooses_them() {
+fn workers_of_the_configuration_are_attesters_before_any_leader_chooses_them() {
     let controllers = Controllers::create();
     let (node, position) = (controllers.open_node(1).unwrap(), LogPosition { term: 2, index: 3 });
-    assert!(!node.request_witnesses(position));
+    assert!(!node.request_attesters(position));
     node.observe_worker(1, &WorkerStatus { stored_confirmed: position, ..WorkerStatus::default() });
-    assert_eq!((node.check_witnesses(|_| true), node.request_witnesses(position)), (Ok(()), true));
+    assert_eq!((node.check_attesters(|_| true), node.request_attesters(position)), (Ok(()), true));
 
-    let other_sets = WitnessSets::create_initial([2].into());
-    Runtime::new().unwrap().block_on(node.store_witness_sets(&other_sets)).unwrap();
-    assert_eq!(node.get_witness_sets().sets, [[1].into(), [2].into()].into());
+    let other_sets = AttesterSets::create_initial([2].into());
+    Runtime::new().unwrap().block_on(node.store_attester_sets(&other_sets)).unwrap();
+    assert_eq!(node.get_attester_sets().sets, [[1].into(), [2].into()].into());
 }
 
 #[test]
@@ -538,7 +538,7 @@ fn leader_with_a_long_round_trip_keeps_its_term_and_refuses_nothing() {
     controllers.nodes.values().for_each(|(_, node)| _ = node.network.latency.send_replace(Duration::from_millis(400)));
     let (runtime, node) = &controllers.nodes[&leader];
     for length in 1..=5 {
-        runtime.block_on(node.propose_command(term, &vec![0; length].into())).unwrap();
+        runtime.block_on(node.append_command(term, &vec![0; length].into())).unwrap();
         assert_eq!(runtime.block_on(node.confirm_leadership()), Ok(term));
     }
     controllers.wait_for_state(&[1, 2, 3, 4, 5]);

@@ -13,7 +13,7 @@ use std::{
 
 openraft::declare_raft_types!(
     /// Raft knows a controller by its number. Addresses come from `cluster.toml`, so a controller can move.
-    pub(crate) RaftTypes: D = Proposal, R = (), Node = EmptyNode, LeaderId = LeaderId<u64, u64>,
+    pub(crate) RaftTypes: D = CommandEntry, R = (), Node = EmptyNode, LeaderId = LeaderId<u64, u64>,
 );
 
 pub(crate) type LogId = LogIdOf<RaftTypes>;
@@ -35,7 +35,7 @@ pub trait ReplicatedState: Clone + Default + Serialize + DeserializeOwned + Send
     fn list_workers(&self) -> BTreeSet<WorkerId>;
 
     /// Lists the members that should stand in for a controller that is down. Any choice is safe.
-    fn list_witnesses(&self) -> BTreeSet<WorkerId> {
+    fn list_attesters(&self) -> BTreeSet<WorkerId> {
         self.list_workers()
     }
 
@@ -56,7 +56,7 @@ pub trait ReplicatedState: Clone + Default + Serialize + DeserializeOwned + Send
     /// Whether a client may have been told the opposite of `command`, if its entry was not committed.
     fn needs_commit_proof(command: &Self::Command) -> bool;
 
-    /// Whether a leader proposes `later` only after it has applied `earlier`, which precedes it in the log.
+    /// Whether a leader appends `later` only after it has applied `earlier`, which precedes it in the log.
     fn proves_commit(later: &Self::Command, earlier: &Self::Command) -> bool;
 }
 
@@ -84,18 +84,18 @@ pub struct Applied<S> {
 /// An encoded command. It takes effect only in an entry of `term`, since it was decided on that term's state.
 /// A reserved value of `term` marks a [fragment](super::fragments) of a command.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Proposal {
+pub(crate) struct CommandEntry {
     pub(crate) term: u64,
     pub(crate) command: Bytes,
 }
 
-impl fmt::Display for Proposal {
+impl fmt::Display for CommandEntry {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "command of {} bytes for term {}", self.command.len(), self.term)
     }
 }
 
-impl fmt::Debug for Proposal {
+impl fmt::Debug for CommandEntry {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, formatter)
     }

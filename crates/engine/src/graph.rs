@@ -3,7 +3,7 @@
 use crate::adjacency::{Adjacency, Edge, Reach};
 use crate::block::Block;
 use crate::compile::{ExtensionId, Extensions};
-use crate::gates::{GateIndex, Gates, NO_GATE};
+use crate::prefilters::{NO_PREFILTER, PrefilterIndex, Prefilters};
 use crate::schedule::{GroupPhases, GroupRoles, SAMPLE_COUNT, Schedule, compute_mean_loads, order_by_topology};
 use crate::simd::iterate_lanes;
 use crate::table::{FIRST_ARC_SLOT, TableFormat};
@@ -47,7 +47,7 @@ pub(crate) struct Graph {
     /// The edges of each node and reach are sorted by extension, so that they share the result of its steps. An edge
     /// whose extension is replaced keeps its index.
     pub(crate) outgoing: Adjacency,
-    pub(crate) gates: Gates,
+    pub(crate) prefilters: Prefilters,
     /// The digest term of each outgoing edge, so that the audit reads them in sequence.
     pub(crate) outgoing_hashes: Arc<[u64]>,
     pub(crate) format: Arc<TableFormat>,
@@ -85,10 +85,10 @@ impl Graph {
         // Otherwise equal ids may stand for different instructions.
         let has_same_ids = model.extensions.code.starts_with(&old.extensions.code);
         let is_changed = |&arc: &ArcId| {
-            let has_other_gate = !has_same_ids && self.gates.has_other_gate(old, model, arc);
+            let has_other_prefilter = !has_same_ids && self.prefilters.has_other_prefilter(old, model, arc);
             let [old, new] = [old, model]
                 .map(|model| (model.get_extension(arc), model.extensions.get_insertion(arc), model.get_operands(arc)));
-            old != new || has_other_gate
+            old != new || has_other_prefilter
         };
         for (count, arc) in (0..network.arc_count() as ArcId).filter(is_changed).enumerate() {
             let is_closed = [old, model].iter().any(|model| model.get_extension(arc) == Extensions::CLOSED);
@@ -97,7 +97,12 @@ impl Graph {
             }
             if let Some(edge) = graph.incoming.reload_edge(model, self.get_node(network.get_receiver(arc)), arc) {
                 graph.outgoing.reload_edge(model, edge.node, arc);
-                graph.gates.reload_edge(model, &graph.outgoing, edge.node, graph.outgoing.find_edge(edge.node, arc)?);
+                graph.prefilters.reload_edge(
+                    model,
+                    &graph.outgoing,
+                    edge.node,
+                    graph.outgoing.find_edge(edge.node, arc)?,
+                );
                 graph.properties[edge.node as usize].operand_bound |= edge.last_operand;
             }
         }
@@ -118,23 +123,24 @@ impl Graph {
         let filter_group = |group| full_graph.routers[Range::clone(group)].iter().copied().filter(has_node).collect();
         let groups = full_graph.groups.iter().map(filter_group).collect();
         let schedule = Schedule { groups, level_count: full_graph.roles.level_count };
-        Self::build(model, (schedule, full_graph.gates.indexes.clone()), &is_hosted, is_cut)
+        Self::build(model, (schedule, full_graph.prefilters.indexes.clone()), &is_hosted, is_cut)
     }
 
     /// Builds the graph that hosts every router. Each of `groups` replaces that of this graph.
     pub(crate) fn rebuild_full(&self, model: &Model, groups: Vec<Vec<RouterId>>, translation: &Translation) -> Self {
-        let find_gate_index = |arc| self.gates.indexes.get(translation.find_old_arc(arc)? as usize).copied();
-        let gate_indexes = (0..model.network().arc_count() as ArcId).map(|arc| find_gate_index(arc).unwrap_or(NO_GATE));
-        Self::build_full(model, Schedule { groups, level_count: self.roles.level_count }, gate_indexes.collect())
+        let find_prefilter_index = |arc| self.prefilters.indexes.get(translation.find_old_arc(arc)? as usize).copied();
+        let prefilter_indexes =
+            (0..model.network().arc_count() as ArcId).map(|arc| find_prefilter_index(arc).unwrap_or(NO_PREFILTER));
+        Self::build_full(model, Schedule { groups, level_count: self.roles.level_count }, prefilter_indexes.collect())
     }
 
-    fn build_full(model: &Model, schedule: Schedule, gate_indexes: Arc<[GateIndex]>) -> Self {
-        Self::build(model, (schedule, gate_indexes), |_| true, |_| false)
+    fn build_full(model: &Model, schedule: Schedule, prefilter_indexes: Arc<[PrefilterIndex]>) -> Self {
+        Self::build(model, (schedule, prefilter_indexes), |_| true, |_| false)
     }
 
     fn build(
         model: &Model,
-        (schedule, gate_indexes): (Schedule, Arc<[GateIndex]>),
+        (schedule, prefilter_indexes): (Schedule, Arc<[PrefilterIndex]>),
         is_hosted: impl Fn(RouterId) -> bool,
         is_cut: impl Fn(ArcId) -> bool,
     ) -> Self {
@@ -185,7 +191,7 @@ impl Graph {
             live_count: hosted.iter().filter(|&&router| network.is_router_live(router)).count() as u64,
             incoming: Adjacency::new(model, node_count, entries.iter().chain(&path_entries).copied(), false),
             outgoing_hashes: outgoing.arcs.iter().map(|&arc| network.get_arc_hash(arc)).collect(),
-            gates: Gates::new(model, (&outgoing, routers.len()), gate_indexes),
+            prefilters: Prefilters::new(model, (&outgoing, routers.len()), prefilter_indexes),
             outgoing,
             table_bytes: format.bytes.iter().map(|&(index, shift)| (get_node(hosted[index as usize]), shift)).collect(),
             routers,
@@ -200,8 +206,8 @@ impl Graph {
         }
     }
 
-    /// Returns the full graph with the schedule, the gates, the mean loads and the permissive arcs that it learns from a few
-    /// destinations, spread evenly over those that have an origination.
+    /// Returns the full graph with the schedule, the prefilters, the mean loads and the permissive arcs that it learns
+    /// from a few destinations, spread evenly over those that have an origination.
     fn apply_samples(&self, model: &Model) -> Self {
         let (network, count) = (model.network(), model.network().destination_count() as DestinationId);
         let find_sample = |start| (start..count).find(|&destination| !network.get_originations(destination).is_empty());
@@ -212,7 +218,7 @@ impl Graph {
         block.converge(model, self);
         let mut trees = vec![vec![None; self.routers.len()]; classes.len()];
         let (mut dense_arcs, mut permissive_arcs) = (Vec::new(), Vec::new());
-        let mut gate_indexes = vec![NO_GATE; network.arc_count()];
+        let mut prefilter_indexes = vec![NO_PREFILTER; network.arc_count()];
         for (node, &router) in (0..).zip(&self.routers) {
             let mut next_hops = [None; SAMPLE_COUNT];
             for (lane, (tree, next_hop)) in trees.iter_mut().zip(&mut next_hops).enumerate() {
@@ -230,8 +236,8 @@ impl Graph {
                     iterate_lanes(routed & !offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
                 let is_permissive = refused_count as u32 * PERMISSIVE_ARC_FRACTION < offered.count_ones();
                 permissive_arcs.extend(is_permissive.then_some(self.outgoing.arcs[index]));
-                gate_indexes[self.outgoing.arcs[index] as usize] =
-                    block.choose_gate((model, self), (node, index), [routed, offered]);
+                prefilter_indexes[self.outgoing.arcs[index] as usize] =
+                    block.choose_prefilter((model, self), (node, index), [routed, offered]);
                 let useful_count = iterate_lanes(offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
                 let is_dense = useful_count as u32 * DENSE_ARC_FRACTION > routed.count_ones();
                 dense_arcs.extend(is_dense.then_some([router, receiver]));
@@ -240,7 +246,7 @@ impl Graph {
         let mean_loads = compute_mean_loads(network, &trees);
         permissive_arcs.sort_unstable();
         let schedule = Schedule::learn(network, self.routers.clone(), trees, dense_arcs);
-        let graph = Self::build_full(model, schedule, gate_indexes.into());
+        let graph = Self::build_full(model, schedule, prefilter_indexes.into());
         Self { mean_loads: mean_loads.into(), permissive_arcs: permissive_arcs.into(), ..graph }
     }
 

@@ -27,13 +27,13 @@ mod classes;
 mod compile;
 mod difference;
 mod external;
-mod gates;
 mod graph;
 mod lane_codec;
 mod lane_hashes;
 mod lane_slots;
 mod merge;
 mod model;
+mod prefilters;
 
 mod parallel_run;
 mod progress;

@@ -124,7 +124,7 @@ pub struct Directive {
     pub confirmed: LogPosition,
     /// The history of `confirmed`; `None` before the first restore.
     pub history_id: Option<HistoryId>,
-    /// Whether `confirmed` needs a write of its own, because a client waits for witnesses of its entry.
+    /// Whether `confirmed` needs a write of its own, because a client waits for attesters of its entry.
     pub must_store_confirmed: bool,
     /// `None` before the first commit. A manifest with the configuration of the proposal activates it.
     pub manifest: Option<Manifest>,

@@ -5,9 +5,9 @@ use crate::encode::Encoder;
 
 /// The work allowed for the verdict, and again for the rest of the derivation, in unit propagations.
 pub(crate) const WORK_LIMIT: u64 = 50_000_000;
-/// The work charged for building a gate.
-const GATE_CONSTRUCTION_WORK: u64 = 5;
-/// The number of folded gates that cost as much as one propagation.
+/// The work charged for building a multiplexer.
+const MULTIPLEXER_CONSTRUCTION_WORK: u64 = 5;
+/// The number of folded multiplexers that cost as much as one propagation.
 const REQUESTS_PER_WORK_UNIT: u64 = 4;
 /// The number of conflicts within which an easy query is answered.
 const QUICK_CONFLICT_COUNT: u64 = 100;
@@ -31,20 +31,21 @@ impl Budget {
 
     /// A circuit that stops growing when building it would cost more than the budget.
     pub(crate) fn create_circuit(&self) -> Circuit {
-        Circuit::new(self.0 / GATE_CONSTRUCTION_WORK, self.0 * REQUESTS_PER_WORK_UNIT)
+        Circuit::new(self.0 / MULTIPLEXER_CONSTRUCTION_WORK, self.0 * REQUESTS_PER_WORK_UNIT)
     }
 
     pub(crate) fn charge_construction(&mut self, circuit: &Circuit) {
-        let work = (circuit.gate_count() * GATE_CONSTRUCTION_WORK).max(circuit.request_count / REQUESTS_PER_WORK_UNIT);
+        let work = (circuit.multiplexer_count() * MULTIPLEXER_CONSTRUCTION_WORK)
+            .max(circuit.request_count / REQUESTS_PER_WORK_UNIT);
         self.0 = self.0.saturating_sub(work);
     }
 
     /// Runs the solver for at most `conflict_count` conflicts, or fewer if the budget could run out first.
     fn run_solver(&mut self, circuit: &mut Circuit, assumptions: &[Bit], conflict_count: u64) -> Option<bool> {
         let initial_count = circuit.propagation_count();
-        let result = circuit.solve(assumptions, conflict_count.min(self.0.div_ceil(circuit.gate_count())));
+        let result = circuit.solve(assumptions, conflict_count.min(self.0.div_ceil(circuit.multiplexer_count())));
         // The minimum guarantees progress toward the limit.
-        self.0 = self.0.saturating_sub((circuit.propagation_count() - initial_count).max(circuit.gate_count()));
+        self.0 = self.0.saturating_sub((circuit.propagation_count() - initial_count).max(circuit.multiplexer_count()));
         result
     }
 

@@ -31,13 +31,13 @@ mod invariant;
 mod prefix_classes;
 mod proof;
 mod rejection;
+mod relaxation;
 mod render;
 mod repair;
 mod report;
 mod rules_hash;
 mod sampling;
 mod search;
-mod slice;
 mod summary;
 mod violation;
 

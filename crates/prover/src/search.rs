@@ -10,21 +10,21 @@ use crate::budget::Budget;
 use crate::circuit::Bit;
 use crate::composition::{derive_effect, is_isotonic_by_composition};
 use crate::encode::{Encoder, Layout};
+use crate::relaxation::{Relaxation, Selection};
 use crate::sampling::sample_violation;
-use crate::slice::{Selection, Slice};
 use crate::summary::Effect;
 use crate::violation::Property;
 use crate::{Finding, Invariant, Violation};
 
-/// The number of rules of each list in the slices that are tried before the whole sub-expression.
+/// The number of rules of each list in the relaxations that are tried before the whole sub-expression.
 const RULE_LIMITS: [usize; 2] = [8, 128];
-/// How often a slice is extended by the rules that refute its candidate.
+/// How often a relaxation is extended by the rules that refute its candidate.
 const MAX_REFINEMENT_COUNT: usize = 16;
 
-/// The result of the solver on one slice.
+/// The result of the solver on one relaxation.
 enum Answer {
     Decided(Finding),
-    /// A violation of the slice that the whole sub-expression does not have.
+    /// A violation of the relaxation that the whole sub-expression does not have.
     Spurious(Violation),
     Undecided,
 }
@@ -125,28 +125,30 @@ impl<'a> Search<'a> {
 
     /// Returns `None` if the budget runs out.
     pub(crate) fn solve_property(&self, property: Property, budget: &mut Budget) -> Option<Finding> {
-        let solve_slices = |rule_limit| budget.spend_share(|share| self.solve_slices(property, rule_limit, share));
-        RULE_LIMITS.into_iter().find_map(solve_slices).or_else(|| self.solve_whole(property, budget))
+        let solve_relaxations =
+            |rule_limit| budget.spend_share(|share| self.solve_relaxations(property, rule_limit, share));
+        RULE_LIMITS.into_iter().find_map(solve_relaxations).or_else(|| self.solve_whole(property, budget))
     }
 
-    fn build_slice(&self, selection: &Selection) -> Slice<'_> {
-        let slice = selection.build_slice(self.layout.program, self.get_reduced(), &self.algebra.components);
-        Slice { invariant: self.invariant, ..slice }
+    fn build_relaxation(&self, selection: &Selection) -> Relaxation<'_> {
+        let relaxation = selection.build_relaxation(self.layout.program, self.get_reduced(), &self.algebra.components);
+        Relaxation { invariant: self.invariant, ..relaxation }
     }
 
     fn solve_whole(&self, property: Property, budget: &mut Budget) -> Option<Finding> {
-        match self.solve_slice(&self.build_slice(&Selection::new(property, usize::MAX)), property, budget) {
+        match self.solve_relaxation(&self.build_relaxation(&Selection::new(property, usize::MAX)), property, budget) {
             Answer::Decided(finding) => Some(finding),
             _ => None,
         }
     }
 
-    /// Tries growing slices, as long as they omit a rule.
-    fn solve_slices(&self, property: Property, rule_limit: usize, budget: &mut Budget) -> Option<Finding> {
+    /// Tries growing relaxations, as long as they omit a rule.
+    fn solve_relaxations(&self, property: Property, rule_limit: usize, budget: &mut Budget) -> Option<Finding> {
         let mut selection = Selection::new(property, rule_limit);
         for _ in 0..=MAX_REFINEMENT_COUNT {
-            let slice = Some(self.build_slice(&selection)).filter(|slice| slice.omitted_count > 0)?;
-            let candidate = match self.solve_slice(&slice, property, budget) {
+            let relaxation =
+                Some(self.build_relaxation(&selection)).filter(|relaxation| relaxation.omitted_count > 0)?;
+            let candidate = match self.solve_relaxation(&relaxation, property, budget) {
                 Answer::Decided(finding) => return Some(finding),
                 Answer::Spurious(candidate) => candidate,
                 Answer::Undecided => break,
@@ -162,17 +164,17 @@ impl<'a> Search<'a> {
         None
     }
 
-    fn solve_slice(&self, slice: &Slice, property: Property, budget: &mut Budget) -> Answer {
-        let layout = self.layout.with_probes(slice, self.algebra.components.start);
+    fn solve_relaxation(&self, relaxation: &Relaxation, property: Property, budget: &mut Budget) -> Answer {
+        let layout = self.layout.with_probes(relaxation, self.algebra.components.start);
         let circuit = budget.create_circuit();
         let mut encoder = Encoder::new(&layout, self.algebra.components.clone(), circuit);
-        let is_violated = encoder.encode_violation(slice, property);
+        let is_violated = encoder.encode_violation(relaxation, property);
         budget.charge_construction(&encoder.circuit);
         let goal = encoder.circuit.and(is_violated, !encoder.runs_omitted_rule);
         match self.find_confirmed_solution(&mut encoder, property, goal, budget) {
             // An omitted `deny` cannot violate monotonicity, but it can violate isotonicity.
             Answer::Decided(Finding::Holds)
-                if slice.omitted_count > 0
+                if relaxation.omitted_count > 0
                     && (property == Property::Isotonic
                         || budget.solve_goal(&mut encoder, is_violated) != Some(false)) =>
             {
@@ -221,10 +223,10 @@ mod tests {
     use crate::Verdict;
     use crate::budget::WORK_LIMIT;
 
-    /// Random policies are too small to be sliced with [`RULE_LIMITS`], and few of them need the solver.
+    /// Random policies are too small to be relaxed with [`RULE_LIMITS`], and few of them need the solver.
     #[test]
-    fn composition_and_slices_agree_with_the_whole_circuit() {
-        let mut sliced_verdicts = Vec::new();
+    fn composition_and_relaxations_agree_with_the_whole_circuit() {
+        let mut relaxed_verdicts = Vec::new();
         for_each_seed(3000, |seed| {
             let safety = if seed % 2 == 0 { Safety::Arbitrary } else { Safety::UsuallyAccepted };
             let source = generate_policy(seed, Scale::Small, safety);
@@ -237,12 +239,12 @@ mod tests {
             {
                 let expected = search.solve_whole(property, budget).unwrap().to_verdict();
                 assert_eq!(finding.to_verdict(), expected, "{property:?} of:\n{source}");
-                for sliced in (0..2).filter_map(|rule_limit| search.solve_slices(property, rule_limit, budget)) {
-                    assert_eq!(sliced.to_verdict(), expected, "{property:?} of a slice of:\n{source}");
-                    sliced_verdicts.push(expected);
+                for relaxed in (0..2).filter_map(|rule_limit| search.solve_relaxations(property, rule_limit, budget)) {
+                    assert_eq!(relaxed.to_verdict(), expected, "{property:?} of a relaxation of:\n{source}");
+                    relaxed_verdicts.push(expected);
                 }
             }
         });
-        assert!(sliced_verdicts.contains(&Verdict::Holds) && sliced_verdicts.contains(&Verdict::Fails));
+        assert!(relaxed_verdicts.contains(&Verdict::Holds) && relaxed_verdicts.contains(&Verdict::Fails));
     }
 }

@@ -204,7 +204,7 @@ impl Cluster {
 
     fn handle_leader_output(&mut self, controller: ControllerId, term: u64, output: Output) {
         match output {
-            Output::Propose(command) => {
+            Output::Append(command) => {
                 self.check_commit_deadlines(term, &command);
                 self.schedule_step(move |cluster| cluster.append_command(term, command));
             }

@@ -26,7 +26,7 @@ impl Controllers {
         for number in [2, 3] {
             self.start_node(number);
             let (_, node) = &self.nodes[&number];
-            let stored_confirmed = *node.witnessed_position.borrow();
+            let stored_confirmed = *node.attested_position.borrow();
             node.observe_worker(
                 1,
                 &WorkerStatus { confirmed: stored_confirmed, stored_confirmed, ..WorkerStatus::default() },
@@ -41,7 +41,7 @@ impl Controllers {
         wait_for(|| {
             let (runtime, node) = &self.nodes[&self.find_leader()?.0];
             node.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
-            runtime.block_on(node.wait_for_witnesses(stored_confirmed)).ok()
+            runtime.block_on(node.wait_for_attesters(stored_confirmed)).ok()
         });
         (2..=3).for_each(|number| self.kill_node(number));
         (2..=3).for_each(|number| self.start_node(number));
@@ -119,7 +119,7 @@ fn restore_takes_effect_although_its_controller_crashes_after_the_first_contact(
     let old_position = controllers.start_without_first();
     controllers.start_node(1);
     for number in [2, 3] {
-        wait_for(|| (*controllers.nodes[&number].1.witnessed_position.borrow() > old_position).then_some(()));
+        wait_for(|| (*controllers.nodes[&number].1.attested_position.borrow() > old_position).then_some(()));
     }
     controllers.kill_node(1);
     wait_for(|| controllers.find_leader().is_none().then_some(()));
@@ -165,9 +165,9 @@ fn last_entry_is_restored_only_with_proof_of_its_commit() {
         let mut log_id = node.log_store.get_last_log_id().unwrap();
         for &length in appended_lengths {
             log_id.index += 1;
-            let proposal =
-                Proposal { term: log_id.leader_id.term, command: encode_value(&Bytes::from(vec![0; length])) };
-            let entry = encode_value(&Entry { log_id, payload: openraft::EntryPayload::Normal(proposal) });
+            let command_entry =
+                CommandEntry { term: log_id.leader_id.term, command: encode_value(&Bytes::from(vec![0; length])) };
+            let entry = encode_value(&Entry { log_id, payload: openraft::EntryPayload::Normal(command_entry) });
             node.database
                 .submit_edit(
                     move |transaction| TableWriter::open(transaction, LOG)?.insert_row(log_id.index, &entry),
@@ -295,7 +295,7 @@ fn committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_
     (1..=3).for_each(|number| controllers.kill_node(number));
     let remove_proofs = |transaction: &redb::WriteTransaction| {
         let mut values = TableWriter::open(transaction, database::VALUES)?;
-        [state_machine::COMMITTED_KEY, witnesses::WITNESSED_KEY].into_iter().try_for_each(|key| values.remove_row(key))
+        [state_machine::COMMITTED_KEY, attesters::ATTESTED_KEY].into_iter().try_for_each(|key| values.remove_row(key))
     };
     let evidence = [1, 2, 3].map(|number| {
         let mut node = controllers.open_node(number).unwrap();

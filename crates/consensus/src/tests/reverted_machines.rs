@@ -1,7 +1,7 @@
 //! Three machines, each with one controller and one worker, of which one returns with old or empty disks.
 
 use super::*;
-use crate::restart_gate::REPORT_TIMEOUT;
+use crate::restart_barrier::REPORT_TIMEOUT;
 
 /// Returns the status of a worker that has stored a directive with `confirmed`.
 fn create_status(confirmed: LogPosition) -> WorkerStatus {
@@ -39,13 +39,13 @@ impl Controllers {
         disk
     }
 
-    /// Whether controller `number`, once it has a peer's report, would pass the gate with a witness that has `status`.
-    fn can_pass_gate(&self, number: u32, status: &WorkerStatus) -> bool {
+    /// Whether controller `number`, once it has a peer's report, would pass the barrier with an attester that has `status`.
+    fn can_pass_restart_barrier(&self, number: u32, status: &WorkerStatus) -> bool {
         let (_, node) = &self.nodes[&number];
         node.observe_worker(1, status);
         wait_for(|| {
-            let gate = node.gate.borrow();
-            (!gate.peers.is_empty()).then(|| gate.compute_bound(REPORT_TIMEOUT).is_some())
+            let barrier = node.restart_barrier.borrow();
+            (!barrier.peers.is_empty()).then(|| barrier.compute_bound(REPORT_TIMEOUT).is_some())
         })
     }
 
@@ -60,7 +60,7 @@ impl Controllers {
         wait_for(|| {
             let (runtime, node) = &controllers.nodes[&controllers.find_leader()?.0];
             node.observe_worker(1, &create_status(confirmed));
-            runtime.block_on(node.wait_for_witnesses(confirmed)).ok()
+            runtime.block_on(node.wait_for_attesters(confirmed)).ok()
         });
         (1..=2).for_each(|number| controllers.kill_node(number));
         fs::write(controllers.get_database_path(1), old_disk).unwrap();
@@ -89,10 +89,10 @@ fn empty_machine_follows_no_deposed_leader() {
     fs::remove_file(controllers.get_database_path(replaced)).unwrap();
     controllers.start_node(replaced);
     for status in list_relayed_statuses(LogPosition::default(), old_position) {
-        assert!(!controllers.can_pass_gate(replaced, &status), "an empty worker counts: {status:?}");
+        assert!(!controllers.can_pass_restart_barrier(replaced, &status), "an empty worker counts: {status:?}");
     }
     let position = controllers.nodes[&deposed].1.watch_state().borrow().position;
-    assert!(controllers.can_pass_gate(replaced, &create_status(position)));
+    assert!(controllers.can_pass_restart_barrier(replaced, &create_status(position)));
     controllers.wait_for_state(&[1]);
 }
 
@@ -101,8 +101,9 @@ fn old_controller_with_an_old_or_empty_worker_waits_for_the_intact_controller() 
     let (mut controllers, old_position) = Controllers::start_with_first_command();
     let old_disk = controllers.copy_disk(1);
     let replicated = controllers.commit_command(2);
-    let read_sets = || read_value(&controllers.nodes[&3].1.database.begin_read().unwrap(), witnesses::WITNESS_SETS_KEY);
-    wait_for(|| read_sets().unwrap().filter(|sets: &WitnessSets| sets.position >= replicated));
+    let read_sets =
+        || read_value(&controllers.nodes[&3].1.database.begin_read().unwrap(), attesters::ATTESTER_SETS_KEY);
+    wait_for(|| read_sets().unwrap().filter(|sets: &AttesterSets| sets.position >= replicated));
     controllers.kill_node(3);
     controllers.commit_command(3);
     (1..=2).for_each(|number| controllers.kill_node(number));
@@ -111,7 +112,7 @@ fn old_controller_with_an_old_or_empty_worker_waits_for_the_intact_controller() 
     [1, 3].into_iter().for_each(|number| controllers.start_node(number));
     for own_position in [LogPosition::default(), old_position] {
         for status in list_relayed_statuses(own_position, replicated) {
-            assert!(!controllers.can_pass_gate(1, &status), "an outdated worker counts: {status:?}");
+            assert!(!controllers.can_pass_restart_barrier(1, &status), "an outdated worker counts: {status:?}");
         }
     }
     controllers.start_node(2);

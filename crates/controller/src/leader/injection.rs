@@ -38,14 +38,14 @@ impl Leader {
     ) -> ApiResult<WriteAction> {
         let timeout = request.timeout.to_duration();
         match self.read_record::<u64>(&format_injection_key(&request.request_id))? {
-            None if !self.is_proposing && self.is_repeating_rollout() => match elapsed < timeout / 2 {
+            None if !self.is_appending && self.is_repeating_rollout() => match elapsed < timeout / 2 {
                 true => Ok(WriteAction::Wait),
                 false => Err(ApiError::busy(format!(
                     "the events were not stored: they wait for rollout {}, which earlier events have restarted",
                     self.state.rollouts[0].request_id
                 ))),
             },
-            None if !self.is_proposing => self.extend_batch(batch, request, fingerprint).map(|()| WriteAction::Wait),
+            None if !self.is_appending => self.extend_batch(batch, request, fingerprint).map(|()| WriteAction::Wait),
             Some(epoch) if epoch <= self.state.epoch => {
                 Ok(self.report_injection(request.wait, epoch, elapsed >= timeout))
             }
@@ -101,7 +101,7 @@ impl Leader {
         Ok(())
     }
 
-    pub(super) fn propose_batch(&mut self, InjectionBatch { network, has_reset, events, requests }: InjectionBatch) {
+    pub(super) fn append_batch(&mut self, InjectionBatch { network, has_reset, events, requests }: InjectionBatch) {
         let Some((network, intent)) = network.zip(self.intent.as_ref()) else { return };
         let mut event_batches = if has_reset { Vec::new() } else { intent.reference.event_batches.clone() };
         let blob = if event_batches.len() < MAX_BATCH_COUNT {
@@ -117,7 +117,7 @@ impl Leader {
                 Change::RecordRequest(fingerprint),
             ]
         });
-        self.propose_changes([Change::InsertBlob(blob)].into_iter().chain(changes).collect());
+        self.append_changes([Change::InsertBlob(blob)].into_iter().chain(changes).collect());
     }
 
     fn report_injection(&self, waits: bool, epoch: u64, has_expired: bool) -> WriteAction {

@@ -25,7 +25,7 @@ pub trait Environment: Send + Sync {
 
     /// Returns whether the entry at `position` would survive an old disk, and otherwise starts to ensure that. The
     /// default is for a log that never loses an entry.
-    fn request_witnesses(&self, _position: LogPosition) -> bool {
+    fn request_attesters(&self, _position: LogPosition) -> bool {
         true
     }
 
@@ -65,8 +65,8 @@ pub struct LeaderOptions {
 pub enum Input {
     /// The replicated state after the entry at this position.
     Applied(LogPosition, Arc<State>),
-    /// The last [`Output::Propose`] failed, or its outcome is unknown.
-    ProposalFailed,
+    /// The last [`Output::Append`] failed, or its outcome is unknown.
+    AppendFailed,
     /// The answer to [`Output::ConfirmLeadership`], after an `Applied` with the newest state.
     LeadershipConfirmed,
     /// The answer to [`Output::Resolve`].
@@ -77,7 +77,7 @@ pub enum Input {
     /// Optional: the worker's newest connection closed. This saves the silence timeout.
     WorkerDisconnected(WorkerId),
     /// A client waits for the confirmation of an entry, so these workers must learn its position at once.
-    WitnessesRequired(Vec<WorkerId>),
+    AttestersRequired(Vec<WorkerId>),
     Request(RequestId, Request),
     /// The client is gone. Its job is cancelled; its rollout continues.
     CancelRequest(RequestId),
@@ -87,7 +87,7 @@ pub enum Input {
 #[derive(Clone, Debug)]
 pub enum Output {
     /// Append to the log. At most one command is outstanding.
-    Propose(Command),
+    Append(Command),
     /// Confirm with a quorum that this is still the leader, or drop the leader. At most one is outstanding.
     ConfirmLeadership,
     /// Call [`ResolveTask::resolve_edit`] on another thread.

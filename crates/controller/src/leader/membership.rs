@@ -78,14 +78,14 @@ impl Leader {
                 Err(ApiError::bad_input(format!("{node} is the last worker: add another first")))
             }
             (WorkerAction::Evict, _) if !has_expired && !self.has_all_worker_statuses() => Ok(WriteAction::Wait),
-            (WorkerAction::Evict, _) => Ok(WriteAction::Propose(self.plan_eviction(id))),
+            (WorkerAction::Evict, _) => Ok(WriteAction::Append(self.plan_eviction(id))),
             (WorkerAction::MarkStopped, Some(record)) => {
                 match self.registry.get_node_state(self.now, &self.state, id) {
                     NodeState::Stopped => Ok(WriteAction::DONE),
                     NodeState::Unreachable if !self.has_all_worker_statuses() => Ok(WriteAction::Wait),
                     NodeState::Unreachable => {
                         let change = Change::SetWorkerProcess { id, boot_id: record.boot_id, is_stopped: true };
-                        Ok(WriteAction::Propose(self.plan_exclusion(id, change)))
+                        Ok(WriteAction::Append(self.plan_exclusion(id, change)))
                     }
                     state => {
                         Err(ApiError::bad_input(format!("{node} is {state}: only an unreachable worker can be marked")))
@@ -128,7 +128,7 @@ impl Leader {
         let addition = Change::AddWorker { id, address: address.to_owned(), api_address: api_address.to_owned() };
         let mut changes = vec![addition, Change::SetWorkerProcess { id, boot_id, is_stopped: false }];
         if self.state.workers.contains_key(&id) {
-            return Ok(WriteAction::Propose(changes));
+            return Ok(WriteAction::Append(changes));
         }
         let (fleet, worker_count) = (&self.state.fleet, self.state.workers.len() + 1);
         if is_standby {
@@ -145,7 +145,7 @@ impl Leader {
             if placement.members.contains_key(&id) {
                 changes.push(Change::SetHost { shard: id, host: Some(Host::new(id)) });
                 changes.extend(set_placement(Blob::encode(&placement)));
-                return Ok(WriteAction::Propose(changes));
+                return Ok(WriteAction::Append(changes));
             }
         }
         // A host that does not learn of the first standby would not know that its lease can end.
@@ -156,7 +156,7 @@ impl Leader {
                     false => Ok(WriteAction::Wait),
                 }
             }
-            _ => Ok(WriteAction::Propose(changes)),
+            _ => Ok(WriteAction::Append(changes)),
         }
     }
 

@@ -73,7 +73,7 @@ pub struct Leader {
     intent: Option<Arc<Intent>>,
     published: Publication,
     networks: Arc<NetworkCache>,
-    is_proposing: bool,
+    is_appending: bool,
     /// False while only repeated statuses and messages about jobs have arrived since the last poll.
     has_changes: bool,
     /// The requests that wait for the next confirmation of the leadership, and those that wait for the outstanding one.
@@ -111,7 +111,7 @@ impl Leader {
             intent: None,
             published: Publication::default(),
             networks: options.environment.get_network_cache(),
-            is_proposing: false,
+            is_appending: false,
             unconfirmed: Vec::new(),
             confirming: None,
             has_changes: true,
@@ -165,14 +165,14 @@ impl Leader {
                 let result = self.scheduler.handle_merge(self.now, merged);
                 self.finish_job(result);
             }
-            Input::ProposalFailed => self.is_proposing = false,
+            Input::AppendFailed => self.is_appending = false,
             Input::LeadershipConfirmed => self.handle_confirmation(),
             Input::Worker(id, message) => self.handle_worker_message(id, message),
             Input::WorkerDisconnected(id) => {
                 self.registry.handle_disconnection(id);
                 self.probe_if_unreachable(id);
             }
-            Input::WitnessesRequired(workers) => self.directives.recipients.extend(workers),
+            Input::AttestersRequired(workers) => self.directives.recipients.extend(workers),
             Input::Request(id, request) => self.unconfirmed.push((id, request)),
             Input::CancelRequest(id) => self.cancel_request(id),
         }
@@ -208,13 +208,13 @@ impl Leader {
         }
         self.observe_convergence();
         self.store_mismatch();
-        self.propose_changes(self.plan_initial_workers());
+        self.append_changes(self.plan_initial_workers());
         let registrations = self.plan_registrations();
-        self.propose_changes([registrations, self.plan_hosts()].concat());
-        self.propose_changes(self.plan_replacements());
+        self.append_changes([registrations, self.plan_hosts()].concat());
+        self.append_changes(self.plan_replacements());
         self.advance_rollouts();
         // A new proposal may have new shards.
-        self.propose_changes(self.plan_hosts());
+        self.append_changes(self.plan_hosts());
         self.advance_writes();
         self.advance_reads();
         self.publish_events();
@@ -240,7 +240,7 @@ impl Leader {
             self.scheduler.set_members(state.workers.keys().copied());
             self.directives.recipients.extend(self.registry.list_ids());
         }
-        (self.state, self.is_proposing, self.has_changes) = (state, false, true);
+        (self.state, self.is_appending, self.has_changes) = (state, false, true);
         self.directives.recipients.extend(&self.directives.waiting_workers);
         self.publish_state(false);
     }
@@ -334,7 +334,7 @@ impl Leader {
             published: self.published.state.get_active(),
             workers: &self.list_hosts(),
             mismatch: self.scheduler.get_running_mismatch().map(|mismatch| &*mismatch.message),
-            can_propose: !self.is_proposing,
+            can_append: !self.is_appending,
         });
         self.rollouts = rollouts;
         for action in actions {
@@ -344,7 +344,7 @@ impl Leader {
                     self.scheduler.submit_job(self.now, Owner::Rollout(request_id), author, *plan)
                 }
                 Action::CancelDryRun { request_id } => self.scheduler.cancel_job(self.now, &Owner::Rollout(request_id)),
-                Action::Propose(changes) => self.propose_changes(changes),
+                Action::Append(changes) => self.append_changes(changes),
             }
         }
     }
@@ -368,10 +368,10 @@ impl Leader {
         }
     }
 
-    /// Proposes `changes` unless a command is outstanding. They are then planned again on the state that results.
-    fn propose_changes(&mut self, changes: Vec<Change>) {
-        if !changes.is_empty() && !std::mem::replace(&mut self.is_proposing, true) {
-            self.outputs.push(Output::Propose(Command { revision: self.state.revision, changes }));
+    /// Appends `changes` unless a command is outstanding. They are then planned again on the state that results.
+    fn append_changes(&mut self, changes: Vec<Change>) {
+        if !changes.is_empty() && !std::mem::replace(&mut self.is_appending, true) {
+            self.outputs.push(Output::Append(Command { revision: self.state.revision, changes }));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Gives each shard a host, and moves the shard of a faulty host to a standby.
 //!
 //! A move takes two entries. The first names a *successor*: from then on, no leader that has applied it grants the host a
-//! lease, and the successor builds its tables. The second raises the generation. A leader proposes it only when longer than a
+//! lease, and the successor builds its tables. The second raises the generation. A leader appends it only when longer than a
 //! lease has passed since it applied the first, or since it was elected. So the old host has no lease by then, whatever it
 //! has received.
 

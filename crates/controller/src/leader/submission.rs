@@ -151,13 +151,13 @@ impl Leader {
         if read_record(format_dry_run_key(request_id))?.is_some() {
             return Err(ApiError::bad_input(format!("request_id `{request_id}` belongs to a dry run; use a new one")));
         }
-        if self.is_proposing || batch.request_ids.contains(request_id) {
+        if self.is_appending || batch.request_ids.contains(request_id) {
             return Ok(WriteAction::Wait);
         }
         if self.state.rollouts.len() + batch.request_ids.len() >= MAX_ROLLOUT_COUNT {
             return Err(ApiError::busy(format!("the cluster is busy: {MAX_ROLLOUT_COUNT} rollouts are in progress")));
         }
-        self.create_rollout(submission).map(WriteAction::Propose)
+        self.create_rollout(submission).map(WriteAction::Append)
     }
 
     fn create_rollout(&self, submission: &Submission) -> ApiResult<Vec<Change>> {

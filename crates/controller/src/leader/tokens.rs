@@ -27,11 +27,11 @@ impl Leader {
         if has_token(&self.state.tokens, name) || has_token(&restored, name) {
             return Err(ApiError::bad_input(format!("token `{name}` exists: revoke it first")));
         }
-        Ok(WriteAction::Propose(vec![Change::CreateToken { sha256: sha256.clone(), identity }]))
+        Ok(WriteAction::Append(vec![Change::CreateToken { sha256: sha256.clone(), identity }]))
     }
 
     pub(super) fn plan_token_revocation(&self, name: &str) -> ApiResult<WriteAction> {
-        Ok(WriteAction::Propose(vec![match self.plan_restored_token_removal(name)? {
+        Ok(WriteAction::Append(vec![match self.plan_restored_token_removal(name)? {
             Some((removal, ..)) => removal,
             None if has_token(&self.state.tokens, name) => Change::RevokeToken { name: name.to_owned() },
             None => return Err(ApiError::bad_input(format!("no token is named `{name}`"))),
@@ -41,7 +41,7 @@ impl Leader {
     pub(super) fn plan_token_confirmation(&self, name: &str) -> ApiResult<WriteAction> {
         match self.plan_restored_token_removal(name)? {
             Some((removal, sha256, identity)) => {
-                Ok(WriteAction::Propose(vec![removal, Change::CreateToken { sha256, identity }]))
+                Ok(WriteAction::Append(vec![removal, Change::CreateToken { sha256, identity }]))
             }
             None if has_token(&self.state.tokens, name) => Ok(WriteAction::DONE),
             None => Err(ApiError::bad_input(format!("no token is named `{name}`"))),

@@ -17,7 +17,7 @@ use crate::state::{
 /// What a write needs next.
 #[expect(clippy::large_enum_variant, reason = "an action is a return value and is never stored")]
 pub(super) enum WriteAction {
-    Propose(Vec<Change>),
+    Append(Vec<Change>),
     Wait,
     Respond(Response),
 }
@@ -68,7 +68,7 @@ impl Leader {
         let (mut batch, mut submissions) = (InjectionBatch::default(), SubmissionBatch::default());
         for mut pending in take(&mut self.writes) {
             match self.plan_write(&mut pending, &mut batch, &submissions) {
-                Ok(WriteAction::Propose(mut changes)) => {
+                Ok(WriteAction::Append(mut changes)) => {
                     changes.push(Change::RecordRequest(pending.fingerprint.clone()));
                     match &pending.write {
                         Write::RollOut(submission) if submission.is_small() => {
@@ -76,8 +76,8 @@ impl Leader {
                             submissions.changes.extend(changes);
                         }
                         // Any other write waits for the submissions before it.
-                        _ if !submissions.changes.is_empty() => self.propose_changes(take(&mut submissions).changes),
-                        _ => self.propose_changes(changes),
+                        _ if !submissions.changes.is_empty() => self.append_changes(take(&mut submissions).changes),
+                        _ => self.append_changes(changes),
                     }
                     self.writes.push(pending);
                 }
@@ -93,8 +93,8 @@ impl Leader {
                 Err(error) => self.send_response(pending.id, Err(error)),
             }
         }
-        self.propose_changes(submissions.changes);
-        self.propose_batch(batch);
+        self.append_changes(submissions.changes);
+        self.append_batch(batch);
     }
 
     /// A different change must not get the answer of the request whose ID it reuses.
@@ -133,7 +133,7 @@ impl Leader {
             Write::Administer { .. } if is_recorded => Ok(WriteAction::DONE),
             Write::Administer { action, .. } => match self.plan_action(action, elapsed)? {
                 // An action that changes nothing now is recorded too, because its retry might.
-                WriteAction::Respond(_) => Ok(WriteAction::Propose(Vec::new())),
+                WriteAction::Respond(_) => Ok(WriteAction::Append(Vec::new())),
                 step => Ok(step),
             },
         }
@@ -147,7 +147,7 @@ impl Leader {
             AdminAction::CreateToken(request) => self.plan_token_creation(request),
             AdminAction::RevokeToken(name) => self.plan_token_revocation(name),
             AdminAction::ConfirmToken(name) => self.plan_token_confirmation(name),
-            AdminAction::SetAssertions(text) => Ok(WriteAction::Propose(vec![Change::SetAssertions(text.clone())])),
+            AdminAction::SetAssertions(text) => Ok(WriteAction::Append(vec![Change::SetAssertions(text.clone())])),
         }
     }
 }

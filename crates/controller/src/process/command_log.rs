@@ -4,7 +4,7 @@ use crate::state::{Change, Command, Rollout};
 use metaroute_protocol::Replacement;
 use tracing::{debug, info, warn};
 
-/// Logs what the leader proposes, without bulky or secret values.
+/// Logs what the leader appends, without bulky or secret values.
 pub(super) fn log_command(command: &Command) {
     for change in &command.changes {
         match change {

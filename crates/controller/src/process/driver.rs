@@ -51,10 +51,10 @@ impl Controller {
     /// Waits until the applied entries may be confirmed to a client.
     pub(super) async fn confirm_durability(&self) -> ApiResult<()> {
         let position = self.consensus.watch_state().borrow().position;
-        if !self.consensus.request_witnesses(position) {
-            self.send_to_driver(Message::Input(Input::WitnessesRequired(self.consensus.list_witnesses()))).await;
+        if !self.consensus.request_attesters(position) {
+            self.send_to_driver(Message::Input(Input::AttestersRequired(self.consensus.list_attesters()))).await;
         }
-        self.consensus.wait_for_witnesses(position).await
+        self.consensus.wait_for_attesters(position).await
     }
 }
 
@@ -63,8 +63,8 @@ impl Environment for Arc<Controller> {
         self.consensus.read_record(key).map_err(io::Error::other)
     }
 
-    fn request_witnesses(&self, position: LogPosition) -> bool {
-        self.consensus.request_witnesses(position)
+    fn request_attesters(&self, position: LogPosition) -> bool {
+        self.consensus.request_attesters(position)
     }
 
     fn get_change_index(&self) -> Arc<ChangeIndex> {
@@ -170,14 +170,14 @@ impl Driver {
     fn handle_output(&mut self, output: Output) {
         let (controller, term) = (self.controller.clone(), self.term);
         match output {
-            Output::Propose(mut command) => {
+            Output::Append(mut command) => {
                 super::command_log::log_command(&command);
                 self.tasks.spawn(async move {
                     super::refusals::index_refusals(&mut command);
-                    controller.consensus.propose_command(term, &command).await.err()?;
-                    // The leader proposes again at once.
+                    controller.consensus.append_command(term, &command).await.err()?;
+                    // The leader appends again at once.
                     tokio::time::sleep(ELECTION_POLL_INTERVAL).await;
-                    Some(Input::ProposalFailed)
+                    Some(Input::AppendFailed)
                 });
             }
             Output::ConfirmLeadership => {
@@ -201,7 +201,7 @@ impl Driver {
             }
             Output::Worker(worker, mut message) => {
                 if let ControllerMessage::Directive(directive) = &mut message {
-                    directive.must_store_confirmed = controller.consensus.is_witness_required(worker);
+                    directive.must_store_confirmed = controller.consensus.is_attester_required(worker);
                 }
                 controller.send_to_worker(worker, message);
             }

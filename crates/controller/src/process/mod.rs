@@ -66,8 +66,8 @@ impl ReplicatedState for State {
         self.workers.keys().copied().collect()
     }
 
-    fn list_witnesses(&self) -> BTreeSet<WorkerId> {
-        self.choose_witnesses()
+    fn list_attesters(&self) -> BTreeSet<WorkerId> {
+        self.choose_attesters()
     }
 
     fn get_worker_set(&self) -> WorkerSet {

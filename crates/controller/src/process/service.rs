@@ -16,8 +16,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The wait for witnesses after the timeout of a write. It ends before the client gives up, so that the error names the cause.
-const WITNESS_GRACE_PERIOD: Duration = Duration::from_secs(4);
+/// The wait for attesters after the timeout of a write. It ends before the client gives up, so that the error names the cause.
+const ATTESTER_GRACE_PERIOD: Duration = Duration::from_secs(4);
 
 /// An attempt of a write that has no `timeout` ends after this many failure timeouts.
 const ATTEMPT_TIMEOUT_FACTOR: u32 = 20;
@@ -46,7 +46,7 @@ impl Service {
 
     async fn write_state(&self, caller: &Caller, write: Write) -> ApiResult<Response> {
         caller.check_token(self)?;
-        self.0.consensus.check_witnesses(|worker| self.0.is_worker_reachable(worker))?;
+        self.0.consensus.check_attesters(|worker| self.0.is_worker_reachable(worker))?;
         let timeout = match &write {
             Write::RollOut(submission) => Some(submission.request.timeout),
             Write::Inject(request) => Some(request.timeout),
@@ -56,11 +56,11 @@ impl Service {
         let start_time = Instant::now();
         let commit = async {
             let response = self.0.call_leader(caller, Request::Write(write)).await?;
-            let witness_timeout = timeout.map_or(Duration::MAX, |timeout| {
-                timeout.to_duration().saturating_sub(start_time.elapsed()) + WITNESS_GRACE_PERIOD
+            let attester_timeout = timeout.map_or(Duration::MAX, |timeout| {
+                timeout.to_duration().saturating_sub(start_time.elapsed()) + ATTESTER_GRACE_PERIOD
             });
-            let result = tokio::time::timeout(witness_timeout, self.0.confirm_durability()).await;
-            result.map_err(|_| ApiError::timeout(self.0.consensus.describe_missing_witnesses()))?.map(|()| response)
+            let result = tokio::time::timeout(attester_timeout, self.0.confirm_durability()).await;
+            result.map_err(|_| ApiError::timeout(self.0.consensus.describe_missing_attesters()))?.map(|()| response)
         };
         match timeout {
             Some(timeout) => limit_write(timeout.to_duration(), commit).await,

@@ -28,7 +28,7 @@ impl Controller {
         let (record, verdict) = compression.await.map_err(ApiError::internal)?;
         // This bypasses the leader's single outstanding command, so concurrent verdicts share a disk write.
         let changes = vec![Change::ArchiveVerdict { request_id, verdict: record }];
-        self.consensus.propose_command(self.consensus.get_leadership().term, &Command { revision: 0, changes }).await?;
+        self.consensus.append_command(self.consensus.get_leadership().term, &Command { revision: 0, changes }).await?;
         self.confirm_durability().await?;
         timings.add_stages("leader: store the verdict", start, &Timings::default());
         record_timings(&timings);

@@ -189,7 +189,7 @@ impl Controller {
             let command = Command { revision: state.revision, changes };
             super::command_log::log_command(&command);
             // After a failure, the worker's next status repeats this.
-            drop(self.consensus.propose_command(leadership.term, &command).await);
+            drop(self.consensus.append_command(leadership.term, &command).await);
         }
         status.stored_version <= self.get_state().last_version
     }

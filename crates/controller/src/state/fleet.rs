@@ -10,7 +10,7 @@ use super::State;
 /// In a cluster of up to this many workers, only the operator asks for standbys.
 const MAX_SMALL_WORKER_COUNT: usize = 32;
 /// In a larger cluster, this many workers stand in for a controller that is down.
-const WITNESS_COUNT: usize = 15;
+const ATTESTER_COUNT: usize = 15;
 const MAX_REPLACEMENT_COUNT: usize = 50;
 
 /// Its fields are stored by name, so a new field needs only a default value.
@@ -69,9 +69,9 @@ impl State {
         Roster { position: self.fleet.position, hosts: self.fleet.hosts.clone(), addresses }
     }
 
-    /// Chooses the witnesses from as many machines as possible, so that the loss of one leaves a majority. Hosts go first:
+    /// Chooses the attesters from as many machines as possible, so that the loss of one leaves a majority. Hosts go first:
     /// they store every version anyway, and a dead one is replaced.
-    pub(crate) fn choose_witnesses(&self) -> BTreeSet<WorkerId> {
+    pub(crate) fn choose_attesters(&self) -> BTreeSet<WorkerId> {
         if self.workers.len() <= MAX_SMALL_WORKER_COUNT {
             return self.workers.keys().copied().collect();
         }
@@ -84,12 +84,12 @@ impl State {
                 machine_counts.entry(address.rsplit_once(':').map_or(address, |(machine, _)| machine)).or_default();
             ranked.push((*count, id));
             *count += 1;
-            if machine_counts.len() == WITNESS_COUNT {
+            if machine_counts.len() == ATTESTER_COUNT {
                 break;
             }
         }
         ranked.sort_by_key(|&(rank, _)| rank);
-        ranked.into_iter().take(WITNESS_COUNT).map(|(_, id)| id).collect()
+        ranked.into_iter().take(ATTESTER_COUNT).map(|(_, id)| id).collect()
     }
 
     /// Lists the hosts that rollouts skip, each with the entry that says so.
@@ -126,13 +126,13 @@ mod tests {
     }
 
     #[test]
-    fn a_large_cluster_has_15_witnesses_on_as_many_machines_as_possible() {
-        assert_eq!(create_state(32, 1).choose_witnesses().len(), 32);
-        let machines = Vec::from_iter(create_state(120, 40).choose_witnesses().into_iter().map(|id| id / 40));
+    fn a_large_cluster_has_15_attesters_on_as_many_machines_as_possible() {
+        assert_eq!(create_state(32, 1).choose_attesters().len(), 32);
+        let machines = Vec::from_iter(create_state(120, 40).choose_attesters().into_iter().map(|id| id / 40));
         assert_eq!(machines, [[0; 5], [1; 5], [2; 5]].concat());
         let mut state = create_state(1000, 1);
         state.fleet.hosts = (500..630).map(|id| (id, Host::new(id))).collect();
-        assert_eq!(state.choose_witnesses(), (500..515).collect());
+        assert_eq!(state.choose_attesters(), (500..515).collect());
     }
 
     #[test]

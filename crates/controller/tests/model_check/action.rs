@@ -16,7 +16,7 @@ use crate::worker::{Process, Report};
 pub(crate) enum Fault {
     ReplaceLeader,
     /// The leader stops waiting for its command, which may still commit.
-    FailProposal,
+    FailAppend,
     PassDeadline,
     Crash(WorkerId),
     /// The leader no longer hears a worker that still runs.
@@ -100,7 +100,7 @@ impl Cluster {
     pub(crate) fn can_inject(&self, fault: Fault) -> bool {
         match fault {
             Fault::ReplaceLeader => true,
-            Fault::FailProposal => self.command.is_some(),
+            Fault::FailAppend => self.command.is_some(),
             Fault::PassDeadline => !self.state.rollouts.is_empty(),
             Fault::Crash(id) | Fault::Disconnect(id) => self.machines[&id].process.is_some(),
             Fault::Partition(_) => self.partitioned_worker.is_none(),
@@ -191,9 +191,9 @@ impl Cluster {
         self.fault_count += 1;
         match fault {
             Fault::ReplaceLeader => self.replace_leader(),
-            Fault::FailProposal => {
+            Fault::FailAppend => {
                 self.abandoned_commands.extend(self.command.take());
-                self.send_input(Input::ProposalFailed);
+                self.send_input(Input::AppendFailed);
             }
             Fault::PassDeadline => self.now += ROLLOUT_TIMEOUT,
             Fault::Crash(id) => {

@@ -175,8 +175,8 @@ impl Cluster {
         let mut inputs = Vec::new();
         for output in self.leader.poll_outputs(self.now) {
             match output {
-                Output::Propose(command) => {
-                    self.check_proposal(&command);
+                Output::Append(command) => {
+                    self.check_appended_command(&command);
                     self.abandoned_commands.extend(self.command.replace(command));
                 }
                 Output::ConfirmLeadership => inputs.push(Input::LeadershipConfirmed),

@@ -65,7 +65,7 @@ impl History {
 
 impl Cluster {
     /// Checks the evidence for `command` at the moment that the leader decides it.
-    pub(crate) fn check_proposal(&mut self, command: &Command) {
+    pub(crate) fn check_appended_command(&mut self, command: &Command) {
         // Workers see only the last version that a command commits.
         if let Some(Change::CommitVersion { configuration, .. }) =
             command.changes.iter().rfind(|change| matches!(change, Change::CommitVersion { .. }))

@@ -25,7 +25,7 @@ const INDEPENDENCE: &str = "a harmless edit is not refused for the failure of an
 const SECOND_ROLLOUT: Fault = Fault::StartClient(Client::Rollout { number: 2, expected_version: None });
 const ALL_FAULTS: &[Fault] = &[
     Fault::ReplaceLeader,
-    Fault::FailProposal,
+    Fault::FailAppend,
     Fault::PassDeadline,
     Fault::Crash(3),
     Fault::Disconnect(2),
@@ -166,7 +166,7 @@ fn rollouts_keep_every_invariant() {
 fn batches_keep_every_invariant() {
     let faults = [
         Fault::ReplaceLeader,
-        Fault::FailProposal,
+        Fault::FailAppend,
         Fault::PassDeadline,
         Fault::Partition(2),
         Fault::StartClient(Client::Inject),
@@ -178,12 +178,7 @@ fn batches_keep_every_invariant() {
 fn replacements_keep_every_invariant() {
     let properties =
         ["a replaced host returns during a rollout", "a version is deployed while a replaced host runs alone"];
-    check_invariants(
-        LONG_ROLLOUT,
-        (1, 1),
-        &[Fault::Isolate(2), Fault::ReplaceLeader, Fault::FailProposal],
-        &properties,
-    );
+    check_invariants(LONG_ROLLOUT, (1, 1), &[Fault::Isolate(2), Fault::ReplaceLeader, Fault::FailAppend], &properties);
 }
 
 /// Explores `clients` under those of `all_faults` that the environment selects.
@@ -219,7 +214,7 @@ fn planted_bugs_are_detected() {
         (Bug::IgnoreAcknowledgedEpoch, &[Fault::StartClient(Client::Inject)], Invariant::CommitIsAcknowledged),
         (Bug::IgnoreMissingPeers, &[Fault::Partition(2)], Invariant::CommitHasNoPartition),
         (Bug::TreatSilenceAsStopped, &[Fault::Disconnect(2)], Invariant::StoppedWorkerIsNotServing),
-        (Bug::IgnoreRevision, &[Fault::FailProposal], Invariant::VerdictIsFinal),
+        (Bug::IgnoreRevision, &[Fault::FailAppend], Invariant::VerdictIsFinal),
         (Bug::ReuseAbortedVersion, &[Fault::PassDeadline, SECOND_ROLLOUT], Invariant::VersionIsUnique),
         (Bug::CountLeaseFromArrival, &[Fault::Isolate(2)], Invariant::LeaseIsExclusive),
     ];

@@ -39,21 +39,21 @@ pub(super) struct Sums {
 }
 
 impl Block {
-    /// Returns the findings for each class. Like the protocol, it skips the routes that the gates of `graph` refuse.
+    /// Returns the findings for each class. Like the protocol, it skips the routes that the prefilters of `graph` refuse.
     pub(crate) fn audit(&mut self, model: &Model, graph: &Graph) -> Vec<Findings> {
         self.run_audit(model, graph, true)
     }
 
-    /// As [`Self::audit`], but slower: it also finds a route that only a wrong gate has refused.
-    pub(crate) fn audit_without_gates(&mut self, model: &Model, graph: &Graph) -> Vec<Findings> {
+    /// As [`Self::audit`], but slower: it also finds a route that only a wrong prefilter has refused.
+    pub(crate) fn audit_without_prefilters(&mut self, model: &Model, graph: &Graph) -> Vec<Findings> {
         self.run_audit(model, graph, false)
     }
 
-    fn run_audit(&mut self, model: &Model, graph: &Graph, uses_gates: bool) -> Vec<Findings> {
+    fn run_audit(&mut self, model: &Model, graph: &Graph, uses_prefilters: bool) -> Vec<Findings> {
         let state = &mut self.state;
         let sums = dispatch_kernel!(self, model, graph, |kernel| {
             let mut kernel = kernel;
-            kernel.uses_hints &= uses_gates;
+            kernel.uses_hints &= uses_prefilters;
             kernel.audit(&state.routes, &mut state.scratch)
         });
         let mut findings: Vec<_> = (sums.routed_counts.0.into_iter().zip(sums.hash_sums.0))
@@ -109,7 +109,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             }
             for reach in Reach::ALL {
                 let indexes = outgoing.get_part(node, reach);
-                if indexes.is_empty() || self.apply_part_gate((node, reach), source, routed) == 0 {
+                if indexes.is_empty() || self.apply_part_prefilter((node, reach), source, routed) == 0 {
                     continue;
                 }
                 self.for_each_offer(

@@ -5,8 +5,8 @@ use super::kernel::{Kernel, Variant};
 use super::offer::Offer;
 use crate::adjacency::{Adjacency, Edge, Reach};
 use crate::compile::{ExtensionId, Extensions, Insertion, MAX_KEY_WORD_COUNT, PROHIBITED_KEY};
-use crate::gates::EdgeHint;
 use crate::graph::NodeIndex;
+use crate::prefilters::EdgeHint;
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 use crate::table::ORIGINATED_SLOT;
 use std::ops::Range;
@@ -27,7 +27,7 @@ pub(super) struct LastSteps {
 
 impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     /// Calls `visit` with the index of each of the outgoing edges `indexes` of `sender`, the edge, and the extension over
-    /// it of `lanes` of `source`, which must be routed. It skips the edges whose gate passes no lane.
+    /// it of `lanes` of `source`, which must be routed. It skips the edges whose prefilter passes no lane.
     #[inline(always)]
     pub(super) fn for_each_offer(
         self,
@@ -39,7 +39,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
     ) {
         let mut last_steps = LastSteps::default();
         while !indexes.is_empty() {
-            indexes.start = match self.apply_gate(indexes.start, source, lanes) {
+            indexes.start = match self.apply_prefilter(indexes.start, source, lanes) {
                 0 => indexes.start + 1,
                 lanes => self.visit_run(
                     (sender, indexes.clone()),
@@ -53,25 +53,25 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         }
     }
 
-    /// Returns those of `lanes` of `source` that pass the gate of outgoing edge `index`.
+    /// Returns those of `lanes` of `source` that pass the prefilter of outgoing edge `index`.
     #[inline(always)]
-    pub(super) fn apply_gate(self, index: usize, source: &[Word], lanes: LaneMask) -> LaneMask {
-        match self.uses_hints.then(|| self.graph.gates.get_hint(index)) {
-            Some(EdgeHint::Gate(gate)) => self.create_interpreter(source).run_filter(gate, lanes),
+    pub(super) fn apply_prefilter(self, index: usize, source: &[Word], lanes: LaneMask) -> LaneMask {
+        match self.uses_hints.then(|| self.graph.prefilters.get_hint(index)) {
+            Some(EdgeHint::Prefilter(prefilter)) => self.create_interpreter(source).run_filter(prefilter, lanes),
             _ => lanes,
         }
     }
 
-    /// Returns those of `lanes` of the routes `source` of `node` that may pass the gate of an edge with `reach`.
+    /// Returns those of `lanes` of the routes `source` of `node` that may pass the prefilter of an edge with `reach`.
     #[inline(always)]
-    pub(super) fn apply_part_gate(
+    pub(super) fn apply_part_prefilter(
         self,
         (node, reach): (NodeIndex, Reach),
         source: &[Word],
         lanes: LaneMask,
     ) -> LaneMask {
-        match self.uses_hints.then(|| self.graph.gates.get_part_gate(node, reach)) {
-            Some(Some(gate)) => self.create_interpreter(source).run_filter(gate, lanes),
+        match self.uses_hints.then(|| self.graph.prefilters.get_part_prefilter(node, reach)) {
+            Some(Some(prefilter)) => self.create_interpreter(source).run_filter(prefilter, lanes),
             _ => lanes,
         }
     }
@@ -94,7 +94,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
         let (leading_operands, last_operand) =
             (&self.model.extensions.operand_bounds[..], self.graph.properties[sender as usize].operand_bound);
         // Most edges only add, even if some need the masks of operands.
-        if !V::ONLY_ADDS && extension == Extensions::ADDITIVE && !self.graph.gates.has_plain_bound {
+        if !V::ONLY_ADDS && extension == Extensions::ADDITIVE && !self.graph.prefilters.has_plain_bound {
             let offer = self.create_offer(source, &FULL_OPERAND_MASKS, lanes);
             let mut offer = Offer { leading_operands, last_operand, only_adds: true, is_isotonic: true, ..offer };
             if self.find_overflow_lanes(&offer) == 0 {

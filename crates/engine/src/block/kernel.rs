@@ -33,7 +33,7 @@ pub(super) struct Kernel<'a, S, V> {
     pub(super) graph: &'a Graph,
     pub(super) inputs: &'a Inputs,
     pub(super) slot_mask: u64,
-    /// Whether the gates and the prefetching of edges save more than they cost.
+    /// Whether the prefilters and the prefetching of edges save more than they cost.
     pub(super) uses_hints: bool,
     first_key_masks: KeyMasks,
     last_key_masks: KeyMasks,
@@ -88,7 +88,7 @@ impl<'a, S: Simd, V: Variant> Kernel<'a, S, V> {
             graph,
             inputs,
             slot_mask,
-            uses_hints: V::WORDS == 0 || graph.gates.has_many_hints,
+            uses_hints: V::WORDS == 0 || graph.prefilters.has_many_hints,
             first_key_masks,
             last_key_masks,
             variant: PhantomData,

@@ -4,8 +4,8 @@
 use super::State;
 use super::kernel::{Kernel, Variant};
 use crate::compile::Instruction;
-use crate::gates::{EdgeHint, NEAR_NODE_COUNT};
 use crate::graph::NodeIndex;
+use crate::prefilters::{EdgeHint, NEAR_NODE_COUNT};
 use crate::simd::{Simd, Word, prefetch_item, prefetch_slice};
 
 impl<S: Simd, V: Variant> Kernel<'_, S, V> {
@@ -13,7 +13,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     #[inline(always)]
     pub(super) fn prefetch_edge<T>(self, (routes, node_items): (&[Word], &[T]), index: usize) {
         if self.uses_hints
-            && let EdgeHint::Prefetch { node, code_start, code_length } = self.graph.gates.get_hint(index)
+            && let EdgeHint::Prefetch { node, code_start, code_length } = self.graph.prefilters.get_hint(index)
         {
             if self.has_wide_rows() {
                 let instructions = self.model.extensions.code.instructions.get(code_start as usize..);
@@ -36,7 +36,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         prefetch_slice(self.get_row(routes, node), usize::MAX);
         if self.has_wide_rows() {
             self.graph.outgoing.prefetch_node(node, self.last_key_index());
-            self.graph.gates.prefetch_node(&self.graph.outgoing, node);
+            self.graph.prefilters.prefetch_node(&self.graph.outgoing, node);
             prefetch_item(&self.graph.properties, node as usize);
         }
         Some(node as usize)

@@ -110,7 +110,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         let offered = &mut state.offered_lanes[sender as usize][reach as usize];
         // A route that has improved may now be prohibited, or worse after an edge.
         let repeated = lanes & std::mem::replace(offered, *offered | lanes);
-        let lanes = self.apply_part_gate((sender, reach), self.get_row(routes, sender), lanes);
+        let lanes = self.apply_part_prefilter((sender, reach), self.get_row(routes, sender), lanes);
         if lanes | repeated == 0 {
             return;
         }
@@ -119,7 +119,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         let (mut worklist, change_counts) = (state.worklist.borrow_tasks(), &mut state.change_counts);
         let (mut indexes, mut last_steps) = (outgoing.get_part(sender, reach), Default::default());
         while !indexes.is_empty() {
-            let passed = self.apply_gate(indexes.start, source, lanes);
+            let passed = self.apply_prefilter(indexes.start, source, lanes);
             let candidates = self.find_candidate_lanes(indexes.clone(), (source, routes), passed | repeated);
             if candidates == 0 {
                 self.prefetch_edge((routes, worklist.tasks), indexes.start);

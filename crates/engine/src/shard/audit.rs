@@ -164,7 +164,7 @@ pub(super) fn audit_stored_routes(context: &Context, open: &mut OpenBlock) -> Ve
     for node in (0..graph.routers.len() as u32).rev() {
         open.block.restore_node(model, graph, node, LaneMask::MAX);
     }
-    let mut findings = open.block.audit_without_gates(model, graph);
+    let mut findings = open.block.audit_without_prefilters(model, graph);
     audit_border(context, open, &mut findings);
     findings
 }

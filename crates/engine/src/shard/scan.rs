@@ -102,7 +102,7 @@ impl Shard {
 #[cfg(test)]
 mod tests {
     use super::{MIN_SCRUB_COUNT, SCRUB_DIVISOR};
-    use crate::gates::Gates;
+    use crate::prefilters::Prefilters;
     use crate::shard::sparse_masks::SparseMasks;
     use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardPlan, ShardRun, ShardSetup};
     use crate::{OpenGroup, Violation, ViolationKind};
@@ -167,7 +167,7 @@ mod tests {
     }
 
     #[test]
-    fn an_audit_finds_a_route_that_a_wrong_gate_has_refused() {
+    fn an_audit_finds_a_route_that_a_wrong_prefilter_has_refused() {
         let network = Network::from_csv("name\na\nb\nc", "router,neighbor\na,b\nb,c", "prefix,router\n10.0.0.0/8,a");
         let network = network.unwrap();
         let [model, filtered_model] = ["set far", "map { near -> far }"].map(|extension| {
@@ -180,9 +180,9 @@ mod tests {
         let mut plan =
             ShardPlan::new(Arc::new(ShardSetup::new(model, &[0; 3], 0, None)), MissingSessions::default(), []);
         let graph = &mut Arc::get_mut(&mut plan.context).unwrap().graph;
-        graph.gates = Gates::new(&filtered_model, (&graph.outgoing, 3), vec![0; network.arc_count()].into());
+        graph.prefilters = Prefilters::new(&filtered_model, (&graph.outgoing, 3), vec![0; network.arc_count()].into());
         let totals = run_plan(plan, None).run_audit().totals;
-        assert_eq!(totals.routed_count, 2, "the gate must refuse the route of `c`");
+        assert_eq!(totals.routed_count, 2, "the prefilter must refuse the route of `c`");
         assert_eq!(totals.violations, [Violation { kind: ViolationKind::NotBest, router: 2, destination: 0 }]);
     }
 }

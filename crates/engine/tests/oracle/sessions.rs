@@ -1,4 +1,4 @@
-//! Valley-free policies with rules for single sessions. Their arcs get gates, and routines or long lists of rules.
+//! Valley-free policies with rules for single sessions. Their arcs get prefilters, and routines or long lists of rules.
 
 use std::{fmt::Write, sync::Arc};
 
@@ -17,7 +17,7 @@ const PREFIX_COUNT: usize = 100;
 /// The routers below this index have rules of their own.
 const RULED_ROUTER_COUNT: usize = 8;
 const TAG_COUNT: usize = 100;
-/// Each prohibits valleys, or in the last case nothing, with another kind of gate.
+/// Each prohibits valleys, or in the last case nothing, with another kind of prefilter.
 const VALLEY_RULES: [&str; 5] = [
     "link.relation in [customer, peer] and route.communities has 1",
     "link.relation in [customer, peer] and (route.communities has 1 or route.communities has 2)",
@@ -96,7 +96,7 @@ fn complete_policy(source: &str, rng: &mut TestRng) -> Arc<Policy> {
     Arc::new(compile_policy(&format!("{source} {rule} and neighbor.name != \"n{exempt_router}\" }}")))
 }
 
-/// A derived graph keeps the gates that the first one has learned, although the rules behind them change.
+/// A derived graph keeps the prefilters that the first one has learned, although the rules behind them change.
 #[test]
 fn each_edit_of_the_export_rule_matches_the_oracle() {
     for_each_seed(24, |seed| {
@@ -111,7 +111,7 @@ fn each_edit_of_the_export_rule_matches_the_oracle() {
 }
 
 #[test]
-fn shards_use_the_gates_of_the_full_graph() {
+fn shards_use_the_prefilters_of_the_full_graph() {
     for_each_seed(12, |seed| {
         let rng = &mut create_rng(seed);
         let (network, source) = (generate_hierarchy(rng, ROUTER_COUNT), generate_source(rng));

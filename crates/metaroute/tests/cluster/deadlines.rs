@@ -186,7 +186,7 @@ fn a_rollout_that_expired_during_a_reboot_of_all_controllers_is_refused() {
 
 #[test]
 fn a_controller_that_missed_a_submission_adopts_its_age() {
-    // With a controller down, a write needs a running worker as its witness. The paused one delays the rollout.
+    // With a controller down, a write needs a running worker as its attester. The paused one delays the rollout.
     let cluster = TestCluster::start();
     signal_node(&cluster.get_node("worker-3"), Signal::STOP);
     kill_nodes(&[cluster.get_node("controller-3")]);

@@ -90,7 +90,7 @@ fn sigterm_during_the_first_placement_stops_the_leader_cleanly() {
     let leader = &mut controllers[leader_index].1;
     kill_process(Pid::from_child(leader), Signal::TERM).unwrap();
     assert_eq!(leader.wait().unwrap().code(), Some(0));
-    // In a cluster this new, the workers may not be witnesses yet, so a confirmation can need all controllers.
+    // In a cluster this new, the workers may not be attesters yet, so a confirmation can need all controllers.
     let _restarted = cluster.start_nodes(&[&format!("controller-{}", leader_index + 1)]);
     assert_eq!(rollout.wait().unwrap().code(), Some(0));
     cluster.wait_for_routes("rasmark", cluster.run_json(0, &[&"status"])["deployed_version"].as_u64().unwrap());

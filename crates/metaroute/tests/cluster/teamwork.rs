@@ -91,7 +91,7 @@ fn restarted_controllers_do_not_judge_tokens_by_their_last_snapshot() {
     let nodes = cluster.list_nodes();
     kill_nodes(&nodes);
 
-    // Two controllers without workers cannot pass the restart gate.
+    // Two controllers without workers cannot pass the restart barrier.
     let _processes = [&nodes[0], &nodes[1]].map(|node| {
         let [id, data_directory, url] = ["id", "data_dir", "api_url"].map(|field| node[field].as_str().unwrap());
         let process = start_node(id, cluster.directory.path(), data_directory.as_ref());

@@ -34,7 +34,7 @@ use refinement::{Projection, Valuation};
 /// The number of refinements that follow one disjunct of each list. Each later one follows twice as many as the last.
 const NARROW_REFINEMENT_COUNT: u32 = 40;
 const MAX_REFINEMENT_COUNT: u32 = 100;
-/// The number of thresholds of one component that are tracked together. Each costs a few gates, and saves a refinement.
+/// The number of thresholds of one component that are tracked together. Each costs a few multiplexers, and saves a refinement.
 const MAX_RELATED_THRESHOLD_COUNT: usize = 256;
 
 /// What a test of the prefix means in a violation.

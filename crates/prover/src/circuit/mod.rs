@@ -11,8 +11,8 @@ pub(crate) use word::Word;
 pub(crate) type Bit = Lit;
 
 /// The size at which a circuit stops growing and every query on it becomes inconclusive.
-const MAX_GATE_COUNT: u64 = 2_000_000;
-/// The same for requests to build a gate. Most fold to nothing, but their number can be quadratic in the policy.
+const MAX_MULTIPLEXER_COUNT: u64 = 2_000_000;
+/// The same for requests to build a multiplexer. Most fold to nothing, but their number can be quadratic in the policy.
 const MAX_REQUEST_COUNT: u64 = 100_000_000;
 
 /// Stops the solver after a number of conflicts. Unlike a timeout, it gives the same verdict on every machine.
@@ -32,34 +32,34 @@ impl Callbacks for ConflictLimit {
 /// A circuit with constant folding and structural hashing.
 pub(crate) struct Circuit {
     solver: Solver<ConflictLimit>,
-    /// The output of each multiplexer `[condition, then, otherwise]`. Every gate is one.
-    gates: HashMap<[Bit; 3], Bit>,
+    /// The output of each multiplexer `[condition, then, otherwise]`. The circuit has no other element.
+    multiplexers: HashMap<[Bit; 3], Bit>,
     clause_buffer: Vec<Bit>,
     pub request_count: u64,
-    max_gate_count: u64,
+    max_multiplexer_count: u64,
     max_request_count: u64,
     pub true_bit: Bit,
     pub false_bit: Bit,
 }
 
 impl Circuit {
-    pub(crate) fn new(max_gate_count: u64, max_request_count: u64) -> Self {
+    pub(crate) fn new(max_multiplexer_count: u64, max_request_count: u64) -> Self {
         let mut solver = Solver::new(SolverOpts::default(), ConflictLimit(0));
         let true_bit = Lit::new(solver.new_var_default(), true);
         solver.add_clause_reuse(&mut vec![true_bit]);
         Self {
             solver,
-            gates: HashMap::default(),
+            multiplexers: HashMap::default(),
             clause_buffer: Vec::new(),
             request_count: 0,
-            max_gate_count: max_gate_count.min(MAX_GATE_COUNT),
+            max_multiplexer_count: max_multiplexer_count.min(MAX_MULTIPLEXER_COUNT),
             max_request_count: max_request_count.min(MAX_REQUEST_COUNT),
             true_bit,
             false_bit: !true_bit,
         }
     }
 
-    pub(crate) fn gate_count(&self) -> u64 {
+    pub(crate) fn multiplexer_count(&self) -> u64 {
         self.solver.num_vars().into()
     }
 
@@ -70,7 +70,7 @@ impl Circuit {
     /// Whether the circuit has stopped growing, because of its size.
     pub(crate) fn is_aborted(&self) -> bool {
         poll_cancellation();
-        self.gate_count() >= self.max_gate_count || self.request_count >= self.max_request_count
+        self.multiplexer_count() >= self.max_multiplexer_count || self.request_count >= self.max_request_count
     }
 
     pub(crate) fn get_constant(&self, value: bool) -> Bit {
@@ -108,7 +108,7 @@ impl Circuit {
             return then;
         } else if then == !otherwise && then.var() == self.true_bit.var() {
             return if then == self.true_bit { condition } else { !condition };
-        } else if let Some(&output) = self.gates.get(&[condition, then, otherwise]) {
+        } else if let Some(&output) = self.multiplexers.get(&[condition, then, otherwise]) {
             return output;
         }
         let output = self.create_bit();
@@ -122,7 +122,7 @@ impl Circuit {
             }
             self.add_clause(&[then, otherwise, output]);
         }
-        self.gates.insert([condition, then, otherwise], output);
+        self.multiplexers.insert([condition, then, otherwise], output);
         output
     }
 

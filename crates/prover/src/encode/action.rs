@@ -4,7 +4,7 @@ use metaroute_policy::{Comparison, ComponentId, ComponentKind, Operand, Operatio
 
 use super::{Encoder, SymbolicValue};
 use crate::circuit::Bit;
-use crate::slice::{SlicedAction, Test};
+use crate::relaxation::{RelaxedAction, Test};
 use crate::summary::Effect;
 
 /// The result of an action. `value` is arbitrary if it is prohibited.
@@ -17,16 +17,16 @@ pub(super) struct Outcome {
 }
 
 /// If `action` only ever adds to a number, whether it saturates.
-fn find_addition_mode(action: &SlicedAction) -> Option<bool> {
+fn find_addition_mode(action: &RelaxedAction) -> Option<bool> {
     let combine = |saturates, action| Some(find_addition_mode(action)? || saturates);
     match action {
-        SlicedAction::FirstMatch(rules, otherwise) => {
+        RelaxedAction::FirstMatch(rules, otherwise) => {
             rules.iter().map(|(_, action)| action).chain([&**otherwise]).try_fold(false, combine)
         }
-        SlicedAction::Steps(steps) => steps.iter().try_fold(false, combine),
-        SlicedAction::Apply(Operation::Add { saturates, .. }) => Some(*saturates),
-        SlicedAction::Apply(Operation::Keep | Operation::Prohibit) => Some(false),
-        SlicedAction::Apply(_) | SlicedAction::Omitted(_) => None,
+        RelaxedAction::Steps(steps) => steps.iter().try_fold(false, combine),
+        RelaxedAction::Apply(Operation::Add { saturates, .. }) => Some(*saturates),
+        RelaxedAction::Apply(Operation::Keep | Operation::Prohibit) => Some(false),
+        RelaxedAction::Apply(_) | RelaxedAction::Omitted(_) => None,
     }
 }
 
@@ -34,7 +34,7 @@ impl Encoder<'_> {
     /// Encodes the `extend` action of component `id`.
     pub(super) fn encode_component(
         &mut self,
-        action: &SlicedAction,
+        action: &RelaxedAction,
         id: ComponentId,
         value: &SymbolicValue,
     ) -> Outcome {
@@ -49,9 +49,9 @@ impl Encoder<'_> {
         [self.circuit.is_less(&after.measure, &before.measure), self.circuit.is_less(&before.measure, &after.measure)]
     }
 
-    fn encode_action(&mut self, action: &SlicedAction, id: ComponentId, value: &SymbolicValue) -> Outcome {
+    fn encode_action(&mut self, action: &RelaxedAction, id: ComponentId, value: &SymbolicValue) -> Outcome {
         let is_number = matches!(self.layout.program.components[id].kind, ComponentKind::Number { .. });
-        let can_share_adder = is_number && !value.measure.is_empty() && !matches!(action, SlicedAction::Apply(_));
+        let can_share_adder = is_number && !value.measure.is_empty() && !matches!(action, RelaxedAction::Apply(_));
         let Some(saturates) = can_share_adder.then(|| find_addition_mode(action)).flatten() else {
             return self.encode_branches(action, id, value);
         };
@@ -63,12 +63,12 @@ impl Encoder<'_> {
         Outcome { is_prohibited: self.circuit.or(addend.is_prohibited, outcome.is_prohibited), ..outcome }
     }
 
-    fn encode_branches(&mut self, action: &SlicedAction, id: ComponentId, value: &SymbolicValue) -> Outcome {
+    fn encode_branches(&mut self, action: &RelaxedAction, id: ComponentId, value: &SymbolicValue) -> Outcome {
         let false_bit = self.circuit.false_bit;
         let unchanged = Outcome { value: value.clone(), is_prohibited: false_bit, changes: [false_bit; 2] };
         match action {
             _ if self.circuit.is_aborted() => unchanged,
-            SlicedAction::FirstMatch(rules, otherwise) => {
+            RelaxedAction::FirstMatch(rules, otherwise) => {
                 let otherwise = self.encode_action(otherwise, id, value);
                 rules.iter().rfold(otherwise, |otherwise, (test, then)| {
                     if self.circuit.is_aborted() {
@@ -78,10 +78,10 @@ impl Encoder<'_> {
                     self.select_outcome(holds, &then, &otherwise)
                 })
             }
-            SlicedAction::Steps(steps) => self.encode_steps(steps, id, unchanged),
-            SlicedAction::Omitted(effect) => self.encode_omitted_action(*effect, id, value),
-            SlicedAction::Apply(Operation::Prohibit) => Outcome { is_prohibited: self.circuit.true_bit, ..unchanged },
-            SlicedAction::Apply(operation) => {
+            RelaxedAction::Steps(steps) => self.encode_steps(steps, id, unchanged),
+            RelaxedAction::Omitted(effect) => self.encode_omitted_action(*effect, id, value),
+            RelaxedAction::Apply(Operation::Prohibit) => Outcome { is_prohibited: self.circuit.true_bit, ..unchanged },
+            RelaxedAction::Apply(operation) => {
                 let mut result = unchanged.value;
                 let fails = self.apply_operation(operation, id, &mut result);
                 self.build_outcome(value, result, fails)
@@ -122,7 +122,7 @@ impl Encoder<'_> {
         Outcome { changes: self.compare_measures(&after, before), value: after, is_prohibited }
     }
 
-    fn encode_steps(&mut self, steps: &[SlicedAction], id: ComponentId, unchanged: Outcome) -> Outcome {
+    fn encode_steps(&mut self, steps: &[RelaxedAction], id: ComponentId, unchanged: Outcome) -> Outcome {
         let before = unchanged.value.clone();
         let total = steps.iter().fold(unchanged, |previous, step| {
             if self.circuit.is_aborted() {

@@ -9,7 +9,7 @@ use metaroute_policy::{
 
 use super::members::list_symbol_sources;
 use super::pattern::list_pattern_probes;
-use crate::slice::{Slice, SlicedAction, Test};
+use crate::relaxation::{Relaxation, RelaxedAction, Test};
 
 #[derive(Clone)]
 pub(crate) struct Layout<'a> {
@@ -36,11 +36,11 @@ impl<'a> Layout<'a> {
         layout
     }
 
-    /// The layout for encoding `slice`, whose first component is `first_id`.
-    pub(crate) fn with_probes(&self, slice: &Slice, first_id: ComponentId) -> Self {
+    /// The layout for encoding `relaxation`, whose first component is `first_id`.
+    pub(crate) fn with_probes(&self, relaxation: &Relaxation, first_id: ComponentId) -> Self {
         let mut layout = self.clone();
-        (first_id..).zip(&slice.actions).for_each(|(id, action)| layout.visit_action(action, id));
-        layout.with_condition_probes(slice.denials.iter().copied().chain(slice.invariant))
+        (first_id..).zip(&relaxation.actions).for_each(|(id, action)| layout.visit_action(action, id));
+        layout.with_condition_probes(relaxation.denials.iter().copied().chain(relaxation.invariant))
     }
 
     /// The layout for encoding `conditions`.
@@ -112,9 +112,9 @@ impl<'a> Layout<'a> {
         self.probes[id].extend(list_symbol_sources(self.program, kind));
     }
 
-    fn visit_action(&mut self, action: &SlicedAction, id: ComponentId) {
+    fn visit_action(&mut self, action: &RelaxedAction, id: ComponentId) {
         match action {
-            SlicedAction::FirstMatch(rules, otherwise) => {
+            RelaxedAction::FirstMatch(rules, otherwise) => {
                 for (test, action) in rules {
                     if let Test::Condition(condition) = test {
                         self.visit_condition(condition);
@@ -123,10 +123,10 @@ impl<'a> Layout<'a> {
                 }
                 self.visit_action(otherwise, id);
             }
-            SlicedAction::Steps(steps) => steps.iter().for_each(|step| self.visit_action(step, id)),
-            SlicedAction::Apply(Operation::Remove(operand)) => self.probes[id].push(*operand),
-            SlicedAction::Apply(operation) => self.probes[id].extend(get_inserted_operands(operation)),
-            SlicedAction::Omitted(_) => {}
+            RelaxedAction::Steps(steps) => steps.iter().for_each(|step| self.visit_action(step, id)),
+            RelaxedAction::Apply(Operation::Remove(operand)) => self.probes[id].push(*operand),
+            RelaxedAction::Apply(operation) => self.probes[id].extend(get_inserted_operands(operation)),
+            RelaxedAction::Omitted(_) => {}
         }
     }
 

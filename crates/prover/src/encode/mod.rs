@@ -20,7 +20,7 @@ use ipnet::IpNet;
 use metaroute_policy::{ComponentId, Condition, MemberPattern, Operand, PrefixListId};
 
 use crate::circuit::{Bit, Circuit, Word};
-use crate::slice::Slice;
+use crate::relaxation::Relaxation;
 use crate::violation::Property;
 use arithmetic::{Applications, Product};
 pub(crate) use layout::Layout;
@@ -51,7 +51,7 @@ pub(crate) struct Encoder<'a> {
     pub circuit: Circuit,
     /// Conditions that make a solution easier to read, or small enough to build. Earlier ones are dropped first.
     pub preferences: Vec<Bit>,
-    /// Whether the test of any rule that the slice omits holds.
+    /// Whether the test of any rule that the relaxation omits holds.
     pub runs_omitted_rule: Bit,
     layout: &'a Layout<'a>,
     /// The components of the sub-expression. Any other that it reads is shared by both routes, like the link.
@@ -93,16 +93,16 @@ impl<'a> Encoder<'a> {
     }
 
     /// The bit that is true if the inputs violate `property`.
-    pub(crate) fn encode_violation(&mut self, slice: &Slice, property: Property) -> Bit {
-        let first = self.encode_extension(0, slice);
-        if slice.omitted_count > 0 {
+    pub(crate) fn encode_violation(&mut self, relaxation: &Relaxation, property: Property) -> Bit {
+        let first = self.encode_extension(0, relaxation);
+        if relaxation.omitted_count > 0 {
             // The replay also runs the omitted rules, which may read any attribute.
             let program = self.layout.program;
             for operand in list_operands(program, property == Property::EstablishesInvariant) {
                 self.encode_operand(operand);
             }
         }
-        let invariant = slice.invariant.unwrap_or(&Condition::Constant(true));
+        let invariant = relaxation.invariant.unwrap_or(&Condition::Constant(true));
         let assumption = (property != Property::EstablishesInvariant).then(|| self.encode_condition(invariant));
         let requirements = match property {
             Property::PreservesInvariant | Property::EstablishesInvariant => {
@@ -111,7 +111,7 @@ impl<'a> Encoder<'a> {
             Property::Monotonic => vec![self.is_better(&first.after, &first.before), !first.is_prohibited],
             Property::StrictlyMonotonic => vec![!self.is_better(&first.before, &first.after), !first.is_prohibited],
             Property::Isotonic => {
-                let second = self.encode_extension(1, slice);
+                let second = self.encode_extension(1, relaxation);
                 let was_second_better = self.is_better(&second.before, &first.before);
                 let is_second_better = self.is_better(&second.after, &first.after);
                 vec![!was_second_better, !second.is_prohibited, self.circuit.or(first.is_prohibited, is_second_better)]
@@ -139,12 +139,13 @@ impl<'a> Encoder<'a> {
         holds
     }
 
-    fn encode_extension(&mut self, route: RouteIndex, slice: &Slice) -> Extension {
+    fn encode_extension(&mut self, route: RouteIndex, relaxation: &Relaxation) -> Extension {
         self.route = route;
         let before: Vec<_> = self.components.clone().map(|id| self.encode_input(id).clone()).collect();
-        let mut prohibitions: Vec<_> = slice.denials.iter().map(|condition| self.encode_condition(condition)).collect();
+        let mut prohibitions: Vec<_> =
+            relaxation.denials.iter().map(|condition| self.encode_condition(condition)).collect();
         let mut after = Vec::new();
-        for ((id, action), value) in self.components.clone().zip(&slice.actions).zip(&before) {
+        for ((id, action), value) in self.components.clone().zip(&relaxation.actions).zip(&before) {
             let outcome = self.encode_component(action, id, value);
             prohibitions.push(outcome.is_prohibited);
             after.push(outcome.value);

@@ -307,7 +307,7 @@ impl Worker {
         self.peers.stopped_hosts = directive.stopped_hosts;
         let desired = &mut self.replica.desired;
         if directive.confirmed >= desired.confirmed {
-            // Only an admission proves that the leader was not deposed, so an empty disk is no witness before one.
+            // Only an admission proves that the leader was not deposed, so an empty disk is no attester before one.
             let is_admitted = directive.admitted == Some(self.status.incarnation);
             let replaced_confirmed = Some(desired.replaced_confirmed.unwrap_or(desired.confirmed))
                 .filter(|&position| position == LogPosition::default() && !is_admitted);

@@ -16,7 +16,7 @@ use crate::resolution::Resolution;
 use crate::state::{
     Change, Reservation, Rollout, decode_json, encode_json, format_stopped_workers_key, format_version_key,
 };
-use metaroute_consensus::NO_WITNESSES;
+use metaroute_consensus::NO_ATTESTERS;
 
 /// Why a batch does not advance.
 enum Interruption {
@@ -136,8 +136,8 @@ impl RolloutQueue {
         let proposal = self.find_proposal(last).expect("the proposal was just created");
         let phase = check_prepared_tables(context, proposal, self.get_attempt(last))?;
         // No worker forwards by a version whose number an old disk could use again. The prepare usually ensures that.
-        if !context.options.environment.request_witnesses(proposal.reservation_position) {
-            return Err(WaitReason { message: NO_WITNESSES.to_owned(), workers: Vec::new() }.into());
+        if !context.options.environment.request_attesters(proposal.reservation_position) {
+            return Err(WaitReason { message: NO_ATTESTERS.to_owned(), workers: Vec::new() }.into());
         }
         if batch.iter().any(|rollout| context.now >= self.get_attempt(rollout).deadline) {
             let message = "the workers acknowledged the version too late".to_owned();

@@ -38,7 +38,7 @@ pub(super) struct Context<'a> {
     /// Why the running network may have wrong routes, from which no version may be derived.
     pub(super) mismatch: Option<&'a str>,
     /// False while a command is outstanding.
-    pub(super) can_propose: bool,
+    pub(super) can_append: bool,
 }
 
 /// Something that the leader must do for the queue.
@@ -46,7 +46,7 @@ pub(super) enum Action {
     Resolve(Box<ResolveTask>),
     StartDryRun { request_id: String, author: String, plan: Box<JobPlan> },
     CancelDryRun { request_id: String },
-    Propose(Vec<Change>),
+    Append(Vec<Change>),
 }
 
 /// What workers are asked to prepare.
@@ -94,7 +94,7 @@ impl RolloutQueue {
             attempt.deadline = deadline.clamp(attempt.start_time, attempt.start_time + rollout.timeout);
         }
         let (chain, mut changes) = self.verify_chain(context, &mut actions);
-        if !context.can_propose {
+        if !context.can_append {
             return actions;
         }
         if changes.is_empty() {
@@ -104,7 +104,7 @@ impl RolloutQueue {
             let uncommitted = context.state.rollouts.iter().filter(|rollout| rollout.record.is_none());
             changes.extend(uncommitted.filter_map(|rollout| self.get_attempt(rollout).plan_timeout(context, rollout)));
         }
-        actions.push(Action::Propose(changes));
+        actions.push(Action::Append(changes));
         actions
     }
 

@@ -41,14 +41,14 @@ fn run_with_context(test: impl FnOnce(&Context, &Mutex<Duration>)) {
         published: None,
         workers: &[],
         mismatch: None,
-        can_propose: true,
+        can_append: true,
     };
     test(&context, &age);
 }
 
 fn has_refusal(actions: &[Action]) -> bool {
     actions.iter().any(
-        |action| matches!(action, Action::Propose(changes) if matches!(changes[..], [Change::FinishRollout { .. }])),
+        |action| matches!(action, Action::Append(changes) if matches!(changes[..], [Change::FinishRollout { .. }])),
     )
 }
 
@@ -85,7 +85,7 @@ fn refusal_before_the_end_of_the_proof_has_unknown_properties() {
         queue.poll_actions(&Context { state, ..*context });
         *age.lock().unwrap() = 2 * TIMEOUT;
         let actions = queue.poll_actions(&Context { state, now: 2 * TIMEOUT, ..*context });
-        let Some(Action::Propose(changes)) = actions.last() else { panic!("expected a proposal") };
+        let Some(Action::Append(changes)) = actions.last() else { panic!("expected `Action::Append`") };
         let [Change::FinishRollout { verdict, .. }] = &changes[..] else { panic!("expected a refusal: {changes:?}") };
         let expected = ["monotonic", "strictly_monotonic", "isotonic"].map(|name| (name.into(), "unknown".into()));
         assert_eq!(crate::state::decode_json::<Verdict>(verdict).unwrap().properties, expected.into());

@@ -16,15 +16,15 @@ impl Leader {
         self.scheduler.get_recheck().restore_mismatch(self.now, message);
     }
 
-    /// Proposes the current mismatch, or its end, unless the log has it.
+    /// Appends the current mismatch, or its end, unless the log has it.
     pub(in crate::leader) fn store_mismatch(&mut self) {
         let message = self.scheduler.get_running_mismatch().map(|mismatch| mismatch.message.clone());
-        if self.is_proposing || message.as_deref() == self.scheduler.get_stored_mismatch() {
+        if self.is_appending || message.as_deref() == self.scheduler.get_stored_mismatch() {
             return;
         }
         match self.read_record::<Option<String>>(MISMATCH_KEY).map(Option::flatten) {
             Ok(stored) if stored == message => self.scheduler.get_recheck().stored_message = stored,
-            Ok(_) => self.propose_changes(vec![Change::ArchiveRecord {
+            Ok(_) => self.append_changes(vec![Change::ArchiveRecord {
                 key: MISMATCH_KEY.to_owned(),
                 value: encode_json(&message),
             }]),

@@ -3,7 +3,7 @@
 //! Raft assumes that a node never forgets a vote or an entry, but a disk may be empty or restored from a backup, and
 //! the controller cannot tell. So after every start it first collects an upper bound on what it may have forgotten.
 
-use super::{database::DiskState, witness_sets::WitnessSets};
+use super::{attester_sets::AttesterSets, database::DiskState};
 use metaroute_protocol::{ControllerId, HistoryId, LogPosition, STATUS_INTERVAL, WorkerId};
 use metaroute_transport::BootId;
 use serde::{Deserialize, Serialize};
@@ -14,7 +14,7 @@ pub(crate) const REPORT_TIMEOUT: Duration = STATUS_INTERVAL.saturating_mul(2);
 
 /// The newest term and entry that a node knows of.
 ///
-/// As the result of the gate: the controller votes only in later terms, and only for a log that reaches `position`.
+/// As the result of the barrier: the controller votes only in later terms, and only for a log that reaches `position`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LogBound {
     pub(crate) term: u64,
@@ -28,9 +28,9 @@ pub(crate) struct PeerReport {
     /// Whether it won the election of `bound.term` and has run since, even if it has no quorum now.
     pub(crate) is_elected: bool,
     pub(crate) is_recovering: bool,
-    /// The newest entry of which it is a witness.
-    pub(crate) witnessed_position: LogPosition,
-    pub(crate) witness_sets: WitnessSets,
+    /// The newest entry of which it is an attester.
+    pub(crate) attested_position: LogPosition,
+    pub(crate) attester_sets: AttesterSets,
     pub(crate) pid: u32,
     pub(crate) boot_id: BootId,
     /// The history of a restore that it has yet to complete.
@@ -80,20 +80,20 @@ impl WorkerReport {
 
 /// The reports received since this process started.
 #[derive(Default)]
-pub(crate) struct RestartGate {
+pub(crate) struct RestartBarrier {
     pub(crate) peer_count: usize,
     pub(crate) is_disk_empty: bool,
-    /// The newest entry that this disk had when the process started, or that it has since witnessed with all controllers.
+    /// The newest entry that this disk had when the process started, or that it has since attested with all controllers.
     pub(crate) disk_position: LogPosition,
     pub(crate) peers: BTreeMap<ControllerId, PeerReport>,
     pub(crate) workers: BTreeMap<WorkerId, WorkerReport>,
     /// The newest among this controller's and those of `peers`.
-    pub(crate) witness_sets: WitnessSets,
-    /// The newest entry that all controllers are known to have witnessed.
+    pub(crate) attester_sets: AttesterSets,
+    /// The newest entry that all controllers are known to have attested.
     pub(crate) replicated_position: LogPosition,
 }
 
-impl RestartGate {
+impl RestartBarrier {
     /// Returns the bound once the reports suffice, `elapsed` after the start.
     pub(crate) fn compute_bound(&self, elapsed: Duration) -> Option<LogBound> {
         if self.find_restoring_peer().is_some() {
@@ -120,26 +120,26 @@ impl RestartGate {
         (is_cold_start || self.peers.len() < self.peer_count) && !self.peers.values().any(|peer| peer.is_elected)
     }
 
-    /// Whether all controllers have stored `position`, or every majority of witnesses includes one that has.
-    pub(crate) fn is_witnessed(&self, position: LogPosition) -> bool {
+    /// Whether all controllers have stored `position`, or every majority of attesters includes one that has.
+    pub(crate) fn is_attested(&self, position: LogPosition) -> bool {
         let has_stored = |worker| self.workers.get(&worker).is_some_and(|report| report.stored_position >= position);
-        position <= self.replicated_position || self.witness_sets.has_write_quorum(has_stored)
+        position <= self.replicated_position || self.attester_sets.has_write_quorum(has_stored)
     }
 
-    /// Whether most witnesses have reported. A worker whose disk was empty counts only once a leader has updated it.
+    /// Whether most attesters have reported. A worker whose disk was empty counts only once a leader has updated it.
     ///
     /// If this disk lacks the entry that all controllers had, it is old or empty, and so may be that of a worker on the
     /// same machine. A worker then counts only if a leader has updated it to that entry.
     fn has_majority(&self) -> bool {
-        let lost_position = Some(self.witness_sets.position).filter(|&position| position > self.disk_position);
+        let lost_position = Some(self.attester_sets.position).filter(|&position| position > self.disk_position);
         let is_counted = |report: &WorkerReport| {
             report.stored_position.min(report.directive_position) != LogPosition::default()
                 && Some(report.directive_position) >= lost_position
         };
-        self.witness_sets.has_read_quorum(|worker| self.workers.get(&worker).is_some_and(is_counted))
+        self.attester_sets.has_read_quorum(|worker| self.workers.get(&worker).is_some_and(is_counted))
     }
 
-    /// An entry is confirmed to a client only once it is on all controllers or witnessed, so the workers' reports
+    /// An entry is confirmed to a client only once it is on all controllers or attested, so the workers' reports
     /// replace a missing controller's.
     /// A disk that is known to be lost also needs the last leader, whose log is complete.
     fn can_rely_on_workers(&self) -> bool {
@@ -170,39 +170,45 @@ mod tests {
         }
     }
 
-    fn create_gate(is_disk_empty: bool, is_peer_elected: bool) -> RestartGate {
+    fn create_barrier(is_disk_empty: bool, is_peer_elected: bool) -> RestartBarrier {
         let peer = PeerReport { bound: create_bound(2, 10), is_elected: is_peer_elected, ..PeerReport::default() };
-        let witness_sets = WitnessSets { sets: [[1, 2, 3].into()].into(), ..WitnessSets::default() };
-        RestartGate { peer_count: 2, is_disk_empty, peers: [(2, peer)].into(), witness_sets, ..RestartGate::default() }
+        let attester_sets = AttesterSets { sets: [[1, 2, 3].into()].into(), ..AttesterSets::default() };
+        RestartBarrier {
+            peer_count: 2,
+            is_disk_empty,
+            peers: [(2, peer)].into(),
+            attester_sets,
+            ..RestartBarrier::default()
+        }
     }
 
     #[test]
     fn reports_of_all_controllers_suffice_at_once() {
-        let mut gate = create_gate(true, false);
-        assert_eq!(gate.compute_bound(REPORT_TIMEOUT), None);
-        gate.peers.insert(3, PeerReport { bound: create_bound(3, 8), ..PeerReport::default() });
-        assert_eq!(gate.compute_bound(Duration::ZERO), Some(create_bound(3, 8)));
+        let mut barrier = create_barrier(true, false);
+        assert_eq!(barrier.compute_bound(REPORT_TIMEOUT), None);
+        barrier.peers.insert(3, PeerReport { bound: create_bound(3, 8), ..PeerReport::default() });
+        assert_eq!(barrier.compute_bound(Duration::ZERO), Some(create_bound(3, 8)));
     }
 
     #[test]
     fn majority_of_workers_replaces_a_missing_controller() {
-        let mut gate = create_gate(false, false);
-        gate.workers.insert(1, create_worker(2, 12));
-        gate.workers.extend([(3, create_worker(0, 0)), (4, create_worker(2, 12))]);
-        assert_eq!(gate.compute_bound(REPORT_TIMEOUT), None);
-        gate.workers.insert(2, create_worker(2, 9));
-        assert_eq!(gate.compute_bound(Duration::ZERO), None);
-        assert_eq!(gate.compute_bound(REPORT_TIMEOUT), Some(create_bound(2, 12)));
-        assert!(gate.may_miss_term());
-        assert_eq!([9, 10].map(|index| gate.is_witnessed(create_bound(2, index).position)), [true, false]);
+        let mut barrier = create_barrier(false, false);
+        barrier.workers.insert(1, create_worker(2, 12));
+        barrier.workers.extend([(3, create_worker(0, 0)), (4, create_worker(2, 12))]);
+        assert_eq!(barrier.compute_bound(REPORT_TIMEOUT), None);
+        barrier.workers.insert(2, create_worker(2, 9));
+        assert_eq!(barrier.compute_bound(Duration::ZERO), None);
+        assert_eq!(barrier.compute_bound(REPORT_TIMEOUT), Some(create_bound(2, 12)));
+        assert!(barrier.may_miss_term());
+        assert_eq!([9, 10].map(|index| barrier.is_attested(create_bound(2, index).position)), [true, false]);
     }
 
     #[test]
     fn empty_disk_needs_the_last_leader_while_a_controller_is_missing() {
         for (is_peer_elected, worker_term, expected) in [(false, 2, false), (true, 3, false), (true, 2, true)] {
-            let mut gate = create_gate(true, is_peer_elected);
-            gate.workers.extend([1, 2].map(|worker| (worker, create_worker(worker_term, 10))));
-            assert_eq!(gate.compute_bound(REPORT_TIMEOUT).is_some(), expected);
+            let mut barrier = create_barrier(true, is_peer_elected);
+            barrier.workers.extend([1, 2].map(|worker| (worker, create_worker(worker_term, 10))));
+            assert_eq!(barrier.compute_bound(REPORT_TIMEOUT).is_some(), expected);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The part of a sub-expression that one solver query encodes.
 //!
-//! A slice has only some rules of each long list. The others are over-approximated: they may run on any link, and do
-//! anything that their [`Effect`] allows. An omitted `deny` never applies. So a slice that is monotonic proves the
-//! whole monotonic, and a violation in a slice is a candidate to replay on the whole.
+//! A relaxation has only some rules of each long list. The others are over-approximated: they may run on any link, and do
+//! anything that their [`Effect`] allows. An omitted `deny` never applies. So a relaxation that is monotonic proves the
+//! whole monotonic, and a violation in a relaxation is a candidate to replay on the whole.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -17,17 +17,17 @@ use crate::violation::Property;
 /// The size of a condition that is omitted, as a multiple of the rule limit. One `rpki_invalid` tests every AS.
 const CONDITION_SIZE_PER_RULE: usize = 128;
 
-pub(crate) struct Slice<'a> {
+pub(crate) struct Relaxation<'a> {
     /// The `extend` of each component of the sub-expression.
-    pub actions: Vec<SlicedAction<'a>>,
+    pub actions: Vec<RelaxedAction<'a>>,
     pub denials: Vec<&'a Condition>,
     /// Restricts the weights before extension.
     pub invariant: Option<&'a Condition>,
-    /// If 0, the slice is the whole sub-expression.
+    /// If 0, the relaxation is the whole sub-expression.
     pub omitted_count: usize,
 }
 
-pub(crate) enum SlicedAction<'a> {
+pub(crate) enum RelaxedAction<'a> {
     /// An `if` or a `match`: the action of the first test that holds, or the last action.
     FirstMatch(Vec<(Test<'a>, Self)>, Box<Self>),
     Steps(Vec<Self>),
@@ -42,7 +42,7 @@ pub(crate) enum Test<'a> {
     Omitted,
 }
 
-/// Which rules a slice has.
+/// Which rules a relaxation has.
 pub(crate) struct Selection {
     property: Property,
     /// The number of rules of each list that are included because they are the most likely to violate `property`.
@@ -58,12 +58,12 @@ impl Selection {
     }
 
     /// `reduced` is `program` reduced to the sub-expression that has the components `scope`.
-    pub(crate) fn build_slice<'a>(
+    pub(crate) fn build_relaxation<'a>(
         &self,
         program: &Program,
         reduced: &'a Program,
         scope: &Range<ComponentId>,
-    ) -> Slice<'a> {
+    ) -> Relaxation<'a> {
         let priorities = reduced.denials.iter().map(|denial| reads_components(&denial.condition, scope));
         let is_included = self.select_rules(priorities, |index| self.executed_denials.contains(&index));
         let denials = is_included
@@ -72,7 +72,7 @@ impl Selection {
             .map(|index| &reduced.denials[index].condition)
             .filter(|condition| !self.is_oversized(condition))
             .collect_vec();
-        let mut slice = Slice {
+        let mut relaxation = Relaxation {
             actions: Vec::new(),
             invariant: None,
             omitted_count: reduced.denials.len() - denials.len(),
@@ -80,10 +80,10 @@ impl Selection {
         };
         for id in scope.clone() {
             let summarizer = Summarizer::new(program, id, scope.clone());
-            let mut slicer = Slicer { selection: self, summarizer, omitted_count: &mut slice.omitted_count };
-            slice.actions.push(slicer.slice_action(&reduced.components[id].extend, Guard::UNBOUNDED));
+            let mut relaxer = Relaxer { selection: self, summarizer, omitted_count: &mut relaxation.omitted_count };
+            relaxation.actions.push(relaxer.relax_action(&reduced.components[id].extend, Guard::UNBOUNDED));
         }
-        slice
+        relaxation
     }
 
     fn is_oversized(&self, condition: &Condition) -> bool {
@@ -140,25 +140,25 @@ impl Selection {
     }
 }
 
-/// Slices the actions of one component.
-struct Slicer<'s> {
+/// Relaxes the actions of one component.
+struct Relaxer<'s> {
     selection: &'s Selection,
     summarizer: Summarizer<'s>,
     omitted_count: &'s mut usize,
 }
 
-impl Slicer<'_> {
-    fn slice_action<'a>(&mut self, action: &'a Action, guard: Guard) -> SlicedAction<'a> {
-        let keep = || SlicedAction::Apply(&Operation::Keep);
+impl Relaxer<'_> {
+    fn relax_action<'a>(&mut self, action: &'a Action, guard: Guard) -> RelaxedAction<'a> {
+        let keep = || RelaxedAction::Apply(&Operation::Keep);
         let (rules, otherwise) = match action {
-            Action::Apply(operation, _) => return SlicedAction::Apply(operation),
+            Action::Apply(operation, _) => return RelaxedAction::Apply(operation),
             Action::Steps(steps) => {
                 let rules = steps.iter().map(|step| (Test::Condition(&Condition::Constant(true)), step)).collect();
-                let steps = self.slice_rules(rules, Guard::Modified).into_iter().map(|rule| match rule {
-                    (Test::Omitted, _) => SlicedAction::FirstMatch(vec![rule], Box::new(keep())),
+                let steps = self.relax_rules(rules, Guard::Modified).into_iter().map(|rule| match rule {
+                    (Test::Omitted, _) => RelaxedAction::FirstMatch(vec![rule], Box::new(keep())),
                     (_, step) => step,
                 });
-                return SlicedAction::Steps(steps.collect());
+                return RelaxedAction::Steps(steps.collect());
             }
             Action::If { branches, otherwise } => (
                 branches.iter().map(|(condition, action)| (Test::Condition(condition), action)).collect(),
@@ -168,24 +168,24 @@ impl Slicer<'_> {
                 (arms.iter().map(|(pattern, arm)| (Test::Equal(*operand, *pattern), arm)).collect(), default.as_ref())
             }
         };
-        let otherwise = otherwise.map_or_else(keep, |otherwise| self.slice_action(otherwise, guard));
-        SlicedAction::FirstMatch(self.slice_rules(rules, guard), Box::new(otherwise))
+        let otherwise = otherwise.map_or_else(keep, |otherwise| self.relax_action(otherwise, guard));
+        RelaxedAction::FirstMatch(self.relax_rules(rules, guard), Box::new(otherwise))
     }
 
-    fn slice_rule<'a>(&mut self, test: Test<'a>, action: &'a Action, guard: Guard) -> (Test<'a>, SlicedAction<'a>) {
+    fn relax_rule<'a>(&mut self, test: Test<'a>, action: &'a Action, guard: Guard) -> (Test<'a>, RelaxedAction<'a>) {
         let is_oversized = matches!(test, Test::Condition(condition) if self.selection.is_oversized(condition));
         *self.omitted_count += usize::from(is_oversized);
-        (if is_oversized { Test::Omitted } else { test }, self.slice_action(action, guard))
+        (if is_oversized { Test::Omitted } else { test }, self.relax_action(action, guard))
     }
 
     /// Replaces each run of omitted rules with one rule that has the weakest of their effects.
-    fn slice_rules<'a>(
+    fn relax_rules<'a>(
         &mut self,
         rules: Vec<(Test<'a>, &'a Action)>,
         guard: Guard,
-    ) -> Vec<(Test<'a>, SlicedAction<'a>)> {
+    ) -> Vec<(Test<'a>, RelaxedAction<'a>)> {
         if rules.len() <= self.selection.rule_limit {
-            return rules.into_iter().map(|(test, action)| self.slice_rule(test, action, guard)).collect();
+            return rules.into_iter().map(|(test, action)| self.relax_rule(test, action, guard)).collect();
         }
         let summarize_rule = |&(test, action): &(Test, &Action)| match test {
             Test::Condition(condition) => self.summarizer.summarize_branch(condition, action, guard),
@@ -198,16 +198,16 @@ impl Slicer<'_> {
         };
         let is_executed = |index: usize| self.selection.executed_actions.contains(&std::ptr::from_ref(rules[index].1));
         let is_included = self.selection.select_rules(summaries.iter().map(get_priority), is_executed);
-        let mut sliced = Vec::new();
+        let mut relaxed = Vec::new();
         for ((test, action), summary, is_included) in itertools::izip!(rules, summaries, is_included) {
             *self.omitted_count += usize::from(!is_included);
-            match sliced.last_mut() {
-                _ if is_included => sliced.push(self.slice_rule(test, action, guard)),
-                Some((_, SlicedAction::Omitted(effect))) => *effect = summary.effect.max(*effect),
-                _ => sliced.push((Test::Omitted, SlicedAction::Omitted(summary.effect))),
+            match relaxed.last_mut() {
+                _ if is_included => relaxed.push(self.relax_rule(test, action, guard)),
+                Some((_, RelaxedAction::Omitted(effect))) => *effect = summary.effect.max(*effect),
+                _ => relaxed.push((Test::Omitted, RelaxedAction::Omitted(summary.effect))),
             }
         }
-        sliced
+        relaxed
     }
 }
 

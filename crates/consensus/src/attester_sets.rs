@@ -1,22 +1,22 @@
 //! Which workers can stand in for a controller that is down.
 //!
-//! A write needs half of a set as witnesses, and the restart gate needs a majority of it, so the two intersect. That
+//! A write needs half of a set as attesters, and the restart barrier needs a majority of it, so the two intersect. That
 //! holds only while they use the same set. A set is therefore replaced only with all controllers, in two steps: each
-//! stores the new set beside the old ones, and then, with every entry that the old ones witnessed, the new set alone.
+//! stores the new set beside the old ones, and then, with every entry that the old ones attested, the new set alone.
 
 use metaroute_protocol::{LogPosition, WorkerId};
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, collections::BTreeSet};
 
-/// What each controller stores about the witnesses. Without a set, no workers stand in for a controller.
+/// What each controller stores about the attesters. Without a set, no workers stand in for a controller.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct WitnessSets {
+pub(crate) struct AttesterSets {
     /// An entry that all controllers had, of the term of the leader that chose `sets`.
     pub(crate) position: LogPosition,
     pub(crate) sets: BTreeSet<BTreeSet<WorkerId>>,
 }
 
-impl WitnessSets {
+impl AttesterSets {
     /// The set of an empty disk: the workers of `cluster.toml`, which are the first members of a new cluster.
     pub(crate) fn create_initial(workers: BTreeSet<WorkerId>) -> Self {
         Self::default().plan_successor(LogPosition::default(), workers, false)
@@ -59,9 +59,9 @@ impl WitnessSets {
         self.sets.iter().eq([members])
     }
 
-    /// Whether at least half of each set satisfies `is_witness`.
-    pub(crate) fn has_write_quorum(&self, is_witness: impl Fn(WorkerId) -> bool) -> bool {
-        self.has_quorum(is_witness, |member_count| member_count.div_ceil(2))
+    /// Whether at least half of each set satisfies `is_attester`.
+    pub(crate) fn has_write_quorum(&self, is_attester: impl Fn(WorkerId) -> bool) -> bool {
+        self.has_quorum(is_attester, |member_count| member_count.div_ceil(2))
     }
 
     /// Whether more than half of each set satisfies `has_reported`.
