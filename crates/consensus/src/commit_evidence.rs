@@ -54,15 +54,36 @@ mod tests {
     #[test]
     fn only_a_quorum_decides_an_entry() {
         let cases: [(&[Log], Option<bool>); 8] = [
-            (&[(Some(1), &[(2, 5)])], None),
-            (&[(Some(1), &[(2, 5)]), (Some(1), &[(2, 5)])], None),
-            (&[(Some(1), &[(2, 5)]), (None, &[(2, 5)])], None),
-            (&[(Some(1), &[(2, 5)]), (Some(2), &[(2, 4)]), (Some(3), &[(2, 4)])], None),
-            (&[(Some(1), &[(2, 5)]), (Some(2), &[(2, 6)])], Some(true)),
-            (&[(Some(2), &[(2, 5), (3, 6)]), (Some(3), &[(2, 5), (3, 6)])], Some(true)),
-            (&[(Some(1), &[(2, 5)]), (Some(2), &[(2, 4), (3, 5)]), (Some(3), &[(2, 4), (3, 6)])], Some(false)),
+            (&[(Some(ControllerId(1)), &[(2, 5)])], None),
+            (&[(Some(ControllerId(1)), &[(2, 5)]), (Some(ControllerId(1)), &[(2, 5)])], None),
+            (&[(Some(ControllerId(1)), &[(2, 5)]), (None, &[(2, 5)])], None),
+            (
+                &[
+                    (Some(ControllerId(1)), &[(2, 5)]),
+                    (Some(ControllerId(2)), &[(2, 4)]),
+                    (Some(ControllerId(3)), &[(2, 4)]),
+                ],
+                None,
+            ),
+            (&[(Some(ControllerId(1)), &[(2, 5)]), (Some(ControllerId(2)), &[(2, 6)])], Some(true)),
+            (&[(Some(ControllerId(2)), &[(2, 5), (3, 6)]), (Some(ControllerId(3)), &[(2, 5), (3, 6)])], Some(true)),
+            (
+                &[
+                    (Some(ControllerId(1)), &[(2, 5)]),
+                    (Some(ControllerId(2)), &[(2, 4), (3, 5)]),
+                    (Some(ControllerId(3)), &[(2, 4), (3, 6)]),
+                ],
+                Some(false),
+            ),
             // These two have a restored history, which knows no earlier term.
-            (&[(Some(1), &[(2, 5)]), (Some(2), &[(9, 9)]), (Some(3), &[(9, 9)])], None),
+            (
+                &[
+                    (Some(ControllerId(1)), &[(2, 5)]),
+                    (Some(ControllerId(2)), &[(9, 9)]),
+                    (Some(ControllerId(3)), &[(9, 9)]),
+                ],
+                None,
+            ),
         ];
         for (logs, expected) in cases {
             let databases = Vec::from_iter(logs.iter().map(create_evidence));

@@ -50,7 +50,7 @@ impl<S: ReplicatedState> Consensus<S> {
     fn list_matched_indexes(&self) -> anyhow::Result<Vec<Option<u64>>> {
         let replication = self.get_raft()?.metrics().borrow_watched().replication.clone().unwrap_or_default();
         let barrier = self.restart_barrier.borrow();
-        let log_ids = barrier.peers.keys().filter_map(|&number| replication.get(&number.into()));
+        let log_ids = barrier.peers.keys().filter_map(|&number| replication.get(&number.0.into()));
         Ok(log_ids.map(|log_id| log_id.map(|log_id| log_id.index)).collect())
     }
 }

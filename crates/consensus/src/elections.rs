@@ -47,7 +47,7 @@ impl<S: ReplicatedState> Consensus<S> {
     pub async fn find_peer_with_more_workers(&self, worker_count: usize) -> Option<ControllerId> {
         let timeout = self.network.config.settings.failure_timeout() / 2;
         let requests = self.list_current_reports().into_iter().map(async |(number, periodic_report)| {
-            let mut client = self.network.create_client(NodeId::controller(number));
+            let mut client = self.network.create_client(NodeId::from(number));
             let report = tokio::time::timeout(timeout, client.fetch_report()).await.ok().and_then(Result::ok);
             (report.unwrap_or(periodic_report).reachable_worker_count > worker_count).then_some(number)
         });
@@ -62,7 +62,8 @@ impl<S: ReplicatedState> Consensus<S> {
             let position = self.watch_state().borrow().position;
             tokio::time::sleep(2 * settings.heartbeat_interval()).await;
             let report = self.build_report();
-            let successor = find_successor(self.id.number, &report, &self.list_current_reports(), position);
+            let successor =
+                find_successor(ControllerId(self.id.number), &report, &self.list_current_reports(), position);
             // Workers that start or reconnect reach the controllers at different times.
             let delay = if report.is_damaged { settings.heartbeat_interval() } else { settings.failure_timeout() };
             match successor.filter(|_| report.is_elected) {
@@ -70,13 +71,13 @@ impl<S: ReplicatedState> Consensus<S> {
                 Some(successor) => {
                     let PeerReport { is_damaged, disk_state, reachable_worker_count, .. } = report;
                     tracing::warn!(
-                        successor,
+                        successor = successor.0,
                         is_damaged,
                         ?disk_state,
                         reachable_worker_count,
                         "transferring the leadership"
                     );
-                    raft.trigger().transfer_leader(successor.into()).await?;
+                    raft.trigger().transfer_leader(successor.0.into()).await?;
                 }
                 None => {}
             }
@@ -97,7 +98,7 @@ impl<S: ReplicatedState> Consensus<S> {
             tokio::time::sleep(2 * self.network.config.settings.heartbeat_interval()).await;
             let peers = self.list_current_reports();
             let is_ready = |(&number, peer): (&ControllerId, &PeerReport)| {
-                peer.has_caught_up(position) && !(peer.is_damaged && number < self.id.number)
+                peer.has_caught_up(position) && !(peer.is_damaged && number < ControllerId(self.id.number))
             };
             if self.is_damaged()
                 && peers.len() == self.restart_barrier.borrow().peer_count

@@ -137,8 +137,9 @@ impl<S: ReplicatedState> Consensus<S> {
             ..RestartBarrier::default()
         };
         if barrier.is_disk_empty && barrier.attester_sets == AttesterSets::default() {
-            let sets =
-                AttesterSets::create_initial(config.get_nodes(Role::Worker).map(|node| node.id.number).collect());
+            let sets = AttesterSets::create_initial(
+                config.get_nodes(Role::Worker).map(|node| WorkerId(node.id.number)).collect(),
+            );
             barrier.attester_sets = sets.clone();
             // Writes are ordered, so this is durable before the first vote or entry.
             database

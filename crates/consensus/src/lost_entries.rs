@@ -4,7 +4,7 @@ use super::{Consensus, ReplicatedState, types::to_position};
 use anyhow::ensure;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{LogPosition, WorkerId};
+use metaroute_protocol::{ControllerId, LogPosition, WorkerId};
 use metaroute_transport::NodeId;
 use std::{future::ready, time::Duration};
 
@@ -79,7 +79,7 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Fails if this controller has continued from an old disk, and `candidate` would overwrite the resulting entries.
     pub(crate) async fn verify_candidate(&self, candidate: NodeId) -> anyhow::Result<()> {
-        let report = self.restart_barrier.borrow().peers.get(&candidate.number).cloned();
+        let report = self.restart_barrier.borrow().peers.get(&ControllerId(candidate.number)).cloned();
         if report.is_none_or(|report| !self.contains_position(report.attested_position)) {
             let position = self.watch_state().borrow().position;
             self.require_entry(candidate, position).await?;
@@ -112,11 +112,10 @@ impl<S: ReplicatedState> Consensus<S> {
             let barrier = self.restart_barrier.borrow();
             (barrier.peers.clone(), barrier.workers.clone())
         };
-        let peer_entries =
-            peers.into_iter().map(|(number, report)| (NodeId::controller(number), report.attested_position));
-        let worker_entries = workers.into_iter().flat_map(|(worker, report)| {
-            report.list_positions().map(move |position| (NodeId::worker(worker), position))
-        });
+        let peer_entries = peers.into_iter().map(|(number, report)| (NodeId::from(number), report.attested_position));
+        let worker_entries = workers
+            .into_iter()
+            .flat_map(|(worker, report)| report.list_positions().map(move |position| (NodeId::from(worker), position)));
         peer_entries.chain(worker_entries).find(|&(_, position)| !self.contains_position(position))
     }
 

@@ -6,7 +6,7 @@
 use super::attester_sets::AttesterSets;
 use super::restart_barrier::{LogBound, PeerReport, REPORT_TIMEOUT, RestartBarrier, WorkerReport};
 use itertools::{Itertools, iproduct};
-use metaroute_protocol::{LogPosition, WorkerId};
+use metaroute_protocol::{ControllerId, LogPosition, WorkerId};
 use stateright::{Checker, Model, Property};
 use std::collections::BTreeSet;
 
@@ -22,8 +22,8 @@ enum Bug {
 }
 
 struct BarrierModel {
-    initial_worker_count: WorkerId,
-    max_worker: WorkerId,
+    initial_worker_count: u32,
+    max_worker: u32,
     max_index: u64,
     max_term: u64,
     bug: Option<Bug>,
@@ -76,7 +76,7 @@ impl Model for BarrierModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Cluster> {
-        let members = BTreeSet::from_iter(1..=self.initial_worker_count);
+        let members = BTreeSet::from_iter((1..=self.initial_worker_count).map(WorkerId));
         let sets = AttesterSets::default().plan_successor(FIRST_POSITION, members.clone(), false);
         let controller = Controller { last_position: FIRST_POSITION, sets, request: None };
         vec![Cluster { controllers: [(); 3].map(|()| controller.clone()), leader: 0, members, confirmed: None }]
@@ -92,7 +92,11 @@ impl Model for BarrierModel {
                 continue;
             }
             if sender == cluster.leader {
-                actions.extend((1..=self.max_worker).map(|worker| Action::ChangeMember { worker, follower: receiver }));
+                actions.extend(
+                    (1..=self.max_worker)
+                        .map(WorkerId)
+                        .map(|worker| Action::ChangeMember { worker, follower: receiver }),
+                );
             } else if position.term < self.max_term {
                 actions.push(Action::Elect { leader: sender, follower: receiver });
             }
@@ -147,7 +151,7 @@ impl Model for BarrierModel {
         vec![
             Property::always(SAFETY, |model: &Self, cluster| !model.can_lose_write(cluster)),
             Property::sometimes("a new set alone confirms a write", |model: &Self, cluster: &Cluster| {
-                let has_new_worker = |set: &BTreeSet<_>| set.contains(&model.max_worker);
+                let has_new_worker = |set: &BTreeSet<_>| set.contains(&WorkerId(model.max_worker));
                 cluster.confirmed.as_ref().is_some_and(|(_, sets)| sets.sets.iter().all(has_new_worker))
             }),
         ]
@@ -170,15 +174,19 @@ impl BarrierModel {
         let old_sets = cluster.controllers.iter().map(|controller| &controller.sets).chain([initial_sets]).unique();
         let peers = cluster.controllers.iter().filter(|peer| peer.last_position < *write);
         let quorums = (1..=self.max_worker)
+            .map(WorkerId)
             .powerset()
             .filter(|attesters| create_barrier(write_sets, attesters.iter().copied(), *write).is_attested(*write));
         iproduct!(quorums, peers, old_sets).any(|(attesters, peer, old_sets)| {
-            let uninformed = (1..=self.max_worker).filter(|worker| !attesters.contains(worker));
+            let uninformed = (1..=self.max_worker).map(WorkerId).filter(|worker| !attesters.contains(worker));
             let mut barrier = create_barrier(old_sets, uninformed, FIRST_POSITION);
             barrier.attester_sets.adopt_sets(&peer.sets);
             // The worst case: nothing shows that the disk is old.
             barrier.disk_position = barrier.attester_sets.position;
-            barrier.peers.insert(1, PeerReport { bound: create_bound(peer.last_position), ..PeerReport::default() });
+            barrier.peers.insert(
+                ControllerId(1),
+                PeerReport { bound: create_bound(peer.last_position), ..PeerReport::default() },
+            );
             barrier.compute_bound(REPORT_TIMEOUT).is_some_and(|bound| bound.position < *write)
         })
     }

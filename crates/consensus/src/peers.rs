@@ -67,7 +67,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let current = peers.iter().filter(|(_, health)| {
             health.received_at.is_some_and(|time| time.elapsed() < self.network.config.settings.failure_timeout() / 2)
         });
-        current.map(|(id, health)| (id.number, health.report.clone())).collect()
+        current.map(|(id, health)| (ControllerId(id.number), health.report.clone())).collect()
     }
 
     /// Reports `processes` as stopped to the other controllers. Returns them together with those that the others report.
@@ -87,7 +87,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 // That controller has an old copy of a restored disk, and is about to notice.
                 report.pending_history_id.take_if(|id| self.state_machine.list_history_ids().contains(id));
                 report_time = Instant::now();
-                self.record_contact(peer.number, report);
+                self.record_contact(ControllerId(peer.number), report);
                 if report.is_elected && report.disk_state == DiskState::Stalled {
                     self.database.probe_disk();
                 }
@@ -95,12 +95,13 @@ impl<S: ReplicatedState> Consensus<S> {
                 if report.attester_sets != self.get_attester_sets() {
                     drop(self.store_attester_sets(&report.attester_sets).await);
                 }
-                self.restart_barrier.send_modify(|barrier| barrier.peers.extend([(peer.number, report.clone())]));
+                self.restart_barrier
+                    .send_modify(|barrier| barrier.peers.extend([(ControllerId(peer.number), report.clone())]));
                 if !report.is_recovering {
                     interval = self.network.config.settings.heartbeat_interval();
                 }
             } else if report_time.elapsed() > REPORT_TIMEOUT {
-                self.restart_barrier.send_modify(|barrier| _ = barrier.peers.remove(&peer.number));
+                self.restart_barrier.send_modify(|barrier| _ = barrier.peers.remove(&ControllerId(peer.number)));
             }
             self.peers.send_modify(|peers| {
                 peers.entry(peer).and_modify(|health| health.received_at = None);
@@ -196,7 +197,7 @@ impl<S: ReplicatedState> Consensus<S> {
             }
             Request::SummarizeState => encode_message(&tokio::task::block_in_place(|| self.summarize_state())?),
             Request::ReadWrites => {
-                encode_message(&tokio::task::block_in_place(|| self.build_write_report(peer.number))?)
+                encode_message(&tokio::task::block_in_place(|| self.build_write_report(ControllerId(peer.number)))?)
             }
             Request::TransferLeader(request) => encode_message(&raft?.handle_transfer_leader(request).await?),
             Request::ListAges => encode_message(&self.measure_ages()),

@@ -172,11 +172,11 @@ mod tests {
 
     fn create_barrier(is_disk_empty: bool, is_peer_elected: bool) -> RestartBarrier {
         let peer = PeerReport { bound: create_bound(2, 10), is_elected: is_peer_elected, ..PeerReport::default() };
-        let attester_sets = AttesterSets { sets: [[1, 2, 3].into()].into(), ..AttesterSets::default() };
+        let attester_sets = AttesterSets { sets: [[1, 2, 3].map(WorkerId).into()].into(), ..AttesterSets::default() };
         RestartBarrier {
             peer_count: 2,
             is_disk_empty,
-            peers: [(2, peer)].into(),
+            peers: [(ControllerId(2), peer)].into(),
             attester_sets,
             ..RestartBarrier::default()
         }
@@ -186,17 +186,17 @@ mod tests {
     fn reports_of_all_controllers_suffice_at_once() {
         let mut barrier = create_barrier(true, false);
         assert_eq!(barrier.compute_bound(REPORT_TIMEOUT), None);
-        barrier.peers.insert(3, PeerReport { bound: create_bound(3, 8), ..PeerReport::default() });
+        barrier.peers.insert(ControllerId(3), PeerReport { bound: create_bound(3, 8), ..PeerReport::default() });
         assert_eq!(barrier.compute_bound(Duration::ZERO), Some(create_bound(3, 8)));
     }
 
     #[test]
     fn majority_of_workers_replaces_a_missing_controller() {
         let mut barrier = create_barrier(false, false);
-        barrier.workers.insert(1, create_worker(2, 12));
-        barrier.workers.extend([(3, create_worker(0, 0)), (4, create_worker(2, 12))]);
+        barrier.workers.insert(WorkerId(1), create_worker(2, 12));
+        barrier.workers.extend([(WorkerId(3), create_worker(0, 0)), (WorkerId(4), create_worker(2, 12))]);
         assert_eq!(barrier.compute_bound(REPORT_TIMEOUT), None);
-        barrier.workers.insert(2, create_worker(2, 9));
+        barrier.workers.insert(WorkerId(2), create_worker(2, 9));
         assert_eq!(barrier.compute_bound(Duration::ZERO), None);
         assert_eq!(barrier.compute_bound(REPORT_TIMEOUT), Some(create_bound(2, 12)));
         assert!(barrier.may_miss_term());
@@ -207,7 +207,7 @@ mod tests {
     fn empty_disk_needs_the_last_leader_while_a_controller_is_missing() {
         for (is_peer_elected, worker_term, expected) in [(false, 2, false), (true, 3, false), (true, 2, true)] {
             let mut barrier = create_barrier(true, is_peer_elected);
-            barrier.workers.extend([1, 2].map(|worker| (worker, create_worker(worker_term, 10))));
+            barrier.workers.extend([1, 2].map(|worker| (WorkerId(worker), create_worker(worker_term, 10))));
             assert_eq!(barrier.compute_bound(REPORT_TIMEOUT).is_some(), expected);
         }
     }

@@ -142,7 +142,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let barrier = self.restart_barrier.borrow();
         let peer = barrier
             .find_restoring_peer()
-            .map(|number| (NodeId::controller(number), barrier.peers[&number].is_restore_blocked));
+            .map(|number| (NodeId::from(number), barrier.peers[&number].is_restore_blocked));
         let message = match own.or(peer) {
             Some((id, false)) => format!("{id} has a restored backup, and waits until all controllers run"),
             Some((id, true)) => format!(

@@ -5,6 +5,7 @@ mod reverted_machines;
 mod stalled_disks;
 
 use super::{attester_sets::AttesterSets, compaction::*, *};
+use metaroute_protocol::ControllerId;
 use metaroute_transport::{Settings, create_local_cluster};
 use openraft::storage::RaftLogStorage;
 use std::{collections::BTreeSet, fs, path::PathBuf, time::Instant};
@@ -25,7 +26,7 @@ impl ReplicatedState for Lengths {
     }
 
     fn list_workers(&self) -> BTreeSet<WorkerId> {
-        [1].into()
+        [WorkerId(1)].into()
     }
 
     fn get_worker_set(&self) -> WorkerSet {
@@ -73,7 +74,9 @@ impl Controllers {
         (1..=3).for_each(|number| controllers.start_node(number));
         for (_, node) in controllers.nodes.values() {
             let read_sets = || read_value(&node.database.begin_read().unwrap(), attesters::ATTESTER_SETS_KEY).unwrap();
-            wait_for(|| read_sets().filter(|sets: &AttesterSets| sets.has_only(&[1].into()) && !sets.is_initial()));
+            wait_for(|| {
+                read_sets().filter(|sets: &AttesterSets| sets.has_only(&[WorkerId(1)].into()) && !sets.is_initial())
+            });
         }
         controllers
     }
@@ -193,7 +196,7 @@ fn old_disk_and_lagging_follower_elect_no_leader() {
     (2..=3).for_each(|number| controllers.start_node(number));
     let status =
         WorkerStatus { confirmed, term: confirmed.term, stored_confirmed: confirmed, ..WorkerStatus::default() };
-    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
+    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(WorkerId(1), &status));
     std::thread::sleep(Duration::from_secs(6));
     assert_eq!(controllers.find_leader(), None);
     wait_for(|| controllers.nodes[&2].1.check_log().err());
@@ -201,7 +204,7 @@ fn old_disk_and_lagging_follower_elect_no_leader() {
     // Two controllers suffice once one of them has the entry.
     controllers.kill_node(3);
     controllers.start_node(1);
-    controllers.nodes[&1].1.observe_worker(1, &status);
+    controllers.nodes[&1].1.observe_worker(WorkerId(1), &status);
     controllers.wait_for_state(&[1, 2]);
 }
 
@@ -220,10 +223,10 @@ fn entry_that_a_controller_lacks_needs_workers_as_attesters() {
     controllers.kill_node(3);
     let confirmed = controllers.commit_command(2);
     let mut status = WorkerStatus { confirmed, ..WorkerStatus::default() };
-    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
+    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(WorkerId(1), &status));
     assert_eq!(wait_for_attesters(&controllers), Err(metaroute_api::ErrorKind::Unavailable), "the client must retry");
     status.stored_confirmed = confirmed;
-    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
+    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(WorkerId(1), &status));
     wait_for(|| wait_for_attesters(&controllers).ok());
 }
 
@@ -237,7 +240,7 @@ fn one_round_of_attester_requests_covers_all_applied_entries() {
     let [first, confirmed] = [2, 3].map(|length| controllers.commit_command(length));
     controllers.wait_for_state(&[1, 2, 3]);
     let status = WorkerStatus { confirmed, stored_confirmed: confirmed, ..WorkerStatus::default() };
-    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(1, &status));
+    controllers.nodes.values().for_each(|(_, node)| node.observe_worker(WorkerId(1), &status));
     wait_for(|| {
         let (runtime, node) = &controllers.nodes[&controllers.find_leader()?.0];
         runtime.block_on(node.wait_for_attesters(first)).ok()
@@ -291,7 +294,7 @@ fn check_log_retention(lengths: impl IntoIterator<Item = usize>) {
     let follower_runtime = Runtime::new().unwrap();
     serve_peers(&follower_runtime, Arc::new(controllers.open_node(3).unwrap()));
     for (_, node) in controllers.nodes.values() {
-        wait_for(|| node.restart_barrier.borrow().peers.get(&3)?.is_recovering.then_some(()));
+        wait_for(|| node.restart_barrier.borrow().peers.get(&ControllerId(3))?.is_recovering.then_some(()));
     }
     let (leader, _) = wait_for(|| controllers.find_leader());
     // A follower compacts its log, so it must not become the leader.
@@ -378,7 +381,7 @@ fn lagging_controller_reports_no_lost_entry() {
     for number in [3, 2] {
         controllers.start_node(number);
         let (runtime, node) = &controllers.nodes[&3];
-        node.observe_worker(1, &status);
+        node.observe_worker(WorkerId(1), &status);
         wait_for(|| *node.missing_entry.borrow());
         assert!(!runtime.block_on(node.is_entry_lost(confirmed)));
         std::thread::sleep(3 * controllers.config.settings.heartbeat_interval());
@@ -411,7 +414,7 @@ fn intact_controller_with_a_higher_term_overwrites_no_diverged_history() {
         fs::write(controllers.get_database_path(number), disk).unwrap();
         controllers.start_node(number);
         controllers.nodes[&number].1.observe_worker(
-            1,
+            WorkerId(1),
             &WorkerStatus { confirmed: stored_confirmed, stored_confirmed, ..WorkerStatus::default() },
         );
     }
@@ -444,12 +447,12 @@ fn workers_of_the_configuration_are_attesters_before_any_leader_chooses_them() {
     let controllers = Controllers::create();
     let (node, position) = (controllers.open_node(1).unwrap(), LogPosition { term: 2, index: 3 });
     assert!(!node.request_attesters(position));
-    node.observe_worker(1, &WorkerStatus { stored_confirmed: position, ..WorkerStatus::default() });
+    node.observe_worker(WorkerId(1), &WorkerStatus { stored_confirmed: position, ..WorkerStatus::default() });
     assert_eq!((node.check_attesters(|_| true), node.request_attesters(position)), (Ok(()), true));
 
-    let other_sets = AttesterSets::create_initial([2].into());
+    let other_sets = AttesterSets::create_initial([WorkerId(2)].into());
     Runtime::new().unwrap().block_on(node.store_attester_sets(&other_sets)).unwrap();
-    assert_eq!(node.get_attester_sets().sets, [[1].into(), [2].into()].into());
+    assert_eq!(node.get_attester_sets().sets, [[WorkerId(1)].into(), [WorkerId(2)].into()].into());
 }
 
 #[test]
@@ -553,8 +556,8 @@ fn each_position_of_a_worker_must_be_in_the_log() {
         (WorkerStatus { confirmed: position, ..WorkerStatus::default() }, true),
         (WorkerStatus { replaced_confirmed: Some(position), ..WorkerStatus::default() }, true),
     ] {
-        node.observe_worker(1, &status);
-        assert_eq!(node.has_seen_lost_entry(1), expected);
+        node.observe_worker(WorkerId(1), &status);
+        assert_eq!(node.has_seen_lost_entry(WorkerId(1)), expected);
     }
 
     // The manifest's entry is missing, although the log has the later entry at `confirmed`.
@@ -564,7 +567,7 @@ fn each_position_of_a_worker_must_be_in_the_log() {
     }
     for stored in [None, Some(position)] {
         let confirmed = LogPosition { term: 3, index: 3 };
-        node.observe_worker(1, &WorkerStatus { confirmed, stored, ..WorkerStatus::default() });
-        assert_eq!(node.has_seen_lost_entry(1), stored.is_some());
+        node.observe_worker(WorkerId(1), &WorkerStatus { confirmed, stored, ..WorkerStatus::default() });
+        assert_eq!(node.has_seen_lost_entry(WorkerId(1)), stored.is_some());
     }
 }

@@ -58,7 +58,7 @@ pub use model::Model;
 pub use progress::Progress;
 pub use shard::{
     BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, OpenGroup, RepairCosts, RepairStrategy, Shard,
-    ShardAudit, ShardPlan, ShardRun, ShardSetup, SweepMessages, UpdateError, WorkerIndex, Workload,
+    ShardAudit, ShardId, ShardPlan, ShardRun, ShardSetup, SweepMessages, UpdateError, Workload,
 };
 pub use simd::{LANE_COUNT, LaneMask, iterate_lanes};
 pub use simulation::Simulation;

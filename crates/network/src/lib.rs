@@ -28,6 +28,7 @@ mod files;
 mod generate;
 mod hash;
 mod hierarchy;
+mod id;
 mod interner;
 mod links;
 mod load_destinations;

@@ -7,11 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::BlobId;
 
-/// The number in a worker's node identifier.
-pub type WorkerId = u32;
-/// The number in a controller's node identifier.
-pub type ControllerId = u32;
-
 /// The position of an entry in the Raft log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {

@@ -9,10 +9,7 @@ use std::time::Duration;
 use metaroute_transport::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogPosition, WorkerId};
-
-/// Identifies a group of routers that one worker hosts.
-pub type ShardId = u32;
+use crate::{LogPosition, ShardId, WorkerId};
 
 /// One worker's tenure as the host of a shard. Nodes accept routes, acknowledgments and reads only of the current one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,7 +71,7 @@ impl Roster {
     /// Lists the hosts of `shards`, in ascending order.
     pub fn list_nodes<'a>(&self, shards: impl IntoIterator<Item = &'a ShardId>) -> Vec<NodeId> {
         let workers = BTreeSet::from_iter(shards.into_iter().filter_map(|&shard| self.get_worker(shard)));
-        workers.into_iter().map(NodeId::worker).collect()
+        workers.into_iter().map(NodeId::from).collect()
     }
 
     /// Whether a host can be replaced without an operator.

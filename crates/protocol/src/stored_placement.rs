@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, BlobError, Host, LogPosition, Member, Placement, Roster, ShardId};
+use crate::{Blob, BlobError, Host, LogPosition, Member, Placement, Roster, ShardId, WorkerId};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredPlacement {
@@ -40,8 +40,11 @@ impl Roster {
         let StoredPlacement { owners, members } = placement.decode()?;
         Ok(Self {
             position,
-            hosts: owners.into_iter().map(|shard| (shard, Host::new(shard))).collect(),
-            addresses: members.into_iter().map(|(worker, (address, _))| (worker, address)).collect(),
+            hosts: owners.into_iter().map(|shard| (shard, Host::new(WorkerId::from_shard(shard)))).collect(),
+            addresses: members
+                .into_iter()
+                .map(|(shard, (address, _))| (WorkerId::from_shard(shard), address))
+                .collect(),
         })
     }
 }
@@ -54,15 +57,21 @@ mod tests {
     fn standbys_of_an_old_placement_are_in_its_roster_but_in_no_shard() {
         // Only standby 2 connected the two hosts.
         let members = [(1, vec![2]), (2, vec![1, 3]), (3, vec![2])];
-        let members = members.map(|(id, neighbors)| (id, (format!("host-{id}:1"), BTreeSet::from_iter(neighbors))));
-        let blob = Blob::encode(&StoredPlacement { owners: vec![1, 3, 3], members: members.into() });
+        let members = members.map(|(id, neighbors)| {
+            (ShardId(id), (format!("host-{id}:1"), neighbors.into_iter().map(ShardId).collect()))
+        });
+        let blob = Blob::encode(&StoredPlacement {
+            owners: vec![ShardId(1), ShardId(3), ShardId(3)],
+            members: members.into(),
+        });
         let placement: Placement = blob.decode().unwrap();
-        let expected = [(1, 3), (3, 1)].map(|(shard, neighbor)| (shard, Member { neighbors: [neighbor].into() }));
+        let expected = [(1, 3), (3, 1)]
+            .map(|(shard, neighbor)| (ShardId(shard), Member { neighbors: [ShardId(neighbor)].into() }));
         assert_eq!(placement.members, expected.into());
         assert_eq!(Blob::encode(&placement).decode::<Placement>().unwrap(), placement);
 
         let roster = Roster::from_old_placement(LogPosition::default(), &blob).unwrap();
-        assert_eq!(roster.hosts, [(1, Host::new(1)), (3, Host::new(3))].into());
-        assert_eq!((roster.addresses[&2].as_str(), roster.has_standbys()), ("host-2:1", true));
+        assert_eq!(roster.hosts, [1, 3].map(|number| (ShardId(number), Host::new(WorkerId(number)))).into());
+        assert_eq!((roster.addresses[&WorkerId(2)].as_str(), roster.has_standbys()), ("host-2:1", true));
     }
 }

@@ -6,7 +6,7 @@ use metaroute_engine::{Model, Progress, ShardSetup, Simulation};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_policy::ir::CompiledPolicy;
 use metaroute_policy::{Sources, compile};
-use metaroute_protocol::{Blob, BlobPatch, Bytes};
+use metaroute_protocol::{Blob, BlobPatch, Bytes, ShardId};
 use metaroute_testing::{LongLists, VersionChain, create_rng, for_each_seed};
 
 /// The last version of a leader and a worker.
@@ -17,7 +17,8 @@ struct Nodes {
 }
 
 fn compute_encoding_hash(model: &Arc<Model>) -> u64 {
-    ShardSetup::new(model.clone(), &vec![0; model.network().router_count()], 0, None).compute_encoding_hash()
+    ShardSetup::new(model.clone(), &vec![ShardId(0); model.network().router_count()], ShardId(0), None)
+        .compute_encoding_hash()
 }
 
 impl Nodes {

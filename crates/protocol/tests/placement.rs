@@ -10,8 +10,8 @@ fn create_topology() -> Topology {
     Topology::from(&generate_network(options).unwrap().files.parse().unwrap())
 }
 
-fn place_routers(topology: &Topology, workers: impl Iterator<Item = ShardId>, previous: &[ShardId]) -> Placement {
-    let shards = workers.collect();
+fn place_routers(topology: &Topology, numbers: impl Iterator<Item = u32>, previous: &[ShardId]) -> Placement {
+    let shards = numbers.map(ShardId).collect();
     let placement = Placement::compute(topology, &shards, |router| previous.get(router as usize).copied());
     let hosts = BTreeSet::from_iter(&placement.owners);
     assert_eq!(
@@ -72,9 +72,9 @@ fn only_the_routers_of_an_added_or_evicted_worker_move() {
         let before = place_routers(&topology, 1..=worker_count, &[]);
         assert_eq!(place_routers(&topology, 1..=worker_count, &before.owners), before);
         let added = place_routers(&topology, 1..=worker_count + 1, &before.owners);
-        assert!(list_moves(&before, &added).iter().all(|&(_, new)| new == worker_count + 1));
+        assert!(list_moves(&before, &added).iter().all(|&(_, new)| new == ShardId(worker_count + 1)));
         let evicted = place_routers(&topology, 2..=worker_count, &before.owners);
-        assert!(list_moves(&before, &evicted).iter().all(|&(old, _)| old == 1));
+        assert!(list_moves(&before, &evicted).iter().all(|&(old, _)| old == ShardId(1)));
     }
 }
 
@@ -114,27 +114,27 @@ fn uneven_loads_move_no_router_between_the_remaining_workers() {
         let count_routers = |worker| if worker == 1 { 40 * host_count as usize } else { 10 };
         let owners = Vec::from_iter((1..=host_count).flat_map(|worker| vec![worker; count_routers(worker)]));
         let topology = Topology { regions: owners.iter().map(|&owner| owner as usize).collect(), links: Vec::new() };
-        let change_workers = |before: &Placement, last_worker: ShardId| {
-            let shards = (1..=last_worker).filter(|&worker| worker != 2);
+        let change_workers = |before: &Placement, last_worker: u32| {
+            let shards = (1..=last_worker).filter(|&worker| worker != 2).map(ShardId);
             Placement::compute(&topology, &shards.collect(), |router| Some(before.owners[router as usize]))
         };
-        let before = Placement { owners, ..Placement::default() };
+        let before = Placement { owners: owners.into_iter().map(ShardId).collect(), ..Placement::default() };
         let evicted = change_workers(&before, worker_count);
-        assert_eq!(BTreeSet::from_iter(list_moves(&before, &evicted).iter().map(|&(old, _)| old)), [2].into());
+        assert_eq!(BTreeSet::from_iter(list_moves(&before, &evicted).iter().map(|&(old, _)| old)), [ShardId(2)].into());
         let added = change_workers(&evicted, worker_count + 1);
-        assert!(list_moves(&evicted, &added).iter().all(|&(_, new)| new == worker_count + 1));
+        assert!(list_moves(&evicted, &added).iter().all(|&(_, new)| new == ShardId(worker_count + 1)));
     }
 }
 
 #[test]
 fn routers_of_an_evicted_worker_move_only_to_recipients() {
     let topology = Topology { regions: (0..640).map(|router| router / 5).collect(), links: Vec::new() };
-    for (worker_count, recipient) in [(4, 3), (34, 3), (34, 34)] {
+    for (worker_count, recipient) in [(4, ShardId(3)), (34, ShardId(3)), (34, ShardId(34))] {
         let before = place_routers(&topology, 1..=worker_count, &[]);
-        let shards = (2..=worker_count).collect();
+        let shards = (2..=worker_count).map(ShardId).collect();
         let get_owner = |router| Some(before.owners[router as usize]);
         let after = Placement::compute_with_recipients(&topology, &shards, |worker| worker == recipient, get_owner);
-        assert_eq!(BTreeSet::from_iter(list_moves(&before, &after)), [(1, recipient)].into());
+        assert_eq!(BTreeSet::from_iter(list_moves(&before, &after)), [(ShardId(1), recipient)].into());
         let expected = Placement::compute(&topology, &shards, get_owner);
         assert_eq!(Placement::compute_with_recipients(&topology, &shards, |_| false, get_owner), expected);
     }

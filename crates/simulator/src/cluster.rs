@@ -18,7 +18,7 @@ pub(crate) const FAILURE_TIMEOUT: Duration = Duration::from_secs(4);
 /// What stands for the controllers.
 pub(crate) trait ControlModel: Sized {
     /// Their identifiers in channels. Workers are numbered from 1.
-    const CONTROLLERS: &[ControllerId];
+    const CONTROLLER_NUMBERS: &[u32];
 
     fn get_active(&self) -> &Configuration;
     fn get_intent(&self) -> Intent;
@@ -136,7 +136,7 @@ impl<L: ControlModel> Cluster<L> {
             delivery_count: 0,
             channel_times: BTreeMap::new(),
         };
-        (1..=worker_count).for_each(|id| cluster.start_worker(id));
+        (1..=worker_count).map(WorkerId).for_each(|id| cluster.start_worker(id));
         cluster
     }
 
@@ -149,12 +149,13 @@ impl<L: ControlModel> Cluster<L> {
             id,
             address: id.to_string(),
             boot_id,
-            pid: id,
-            controllers: L::CONTROLLERS.to_vec(),
+            pid: id.0,
+            controllers: L::CONTROLLER_NUMBERS.iter().copied().map(ControllerId).collect(),
             heartbeat_interval: Duration::from_millis(250),
             failure_timeout: FAILURE_TIMEOUT,
         };
-        let (worker, routing) = (Worker::new(self.now, options, snapshot), Routing::new(id, boot_id, caches.clone()));
+        let (worker, routing) =
+            (Worker::new(self.now, options, snapshot), Routing::new(id.to_shard(), boot_id, caches.clone()));
         let runner = TaskRunner::new(caches);
         self.processes.insert(id, Process { worker, routing, runner, is_step_scheduled: false, backlog: None });
         self.send_input(id, Input::Timeout);
@@ -213,17 +214,17 @@ impl<L: ControlModel> Cluster<L> {
     }
 
     pub(crate) fn send_input(&mut self, id: WorkerId, input: Input) {
-        self.send_ordered((id, id), id, Delivery::Worker(Box::new(input)));
+        self.send_ordered((id.0, id.0), id, Delivery::Worker(Box::new(input)));
     }
 
     pub(crate) fn send_to_worker(&mut self, controller: ControllerId, id: WorkerId, message: &ControllerMessage) {
-        self.send_lossy((controller, id), (message.get_lane(), encode_value(message)), id, || {
+        self.send_lossy((controller.0, id.0), (message.get_lane(), encode_value(message)), id, || {
             Delivery::Worker(Box::new(Input::Controller(controller, message.clone())))
         });
     }
 
     pub(crate) fn schedule_callback(&mut self, delay: Duration, callback: impl FnOnce(&mut Self) + 'static) {
-        self.schedule_delivery(self.now + delay, 0, Delivery::Callback(Box::new(callback)));
+        self.schedule_delivery(self.now + delay, WorkerId(0), Delivery::Callback(Box::new(callback)));
     }
 
     /// Returns a duration between 1 ms and `max_seconds`, uniform in its logarithm.
@@ -297,7 +298,7 @@ impl<L: ControlModel> Cluster<L> {
         }
         let timeout = process.worker.poll_timeout();
         if process.is_step_scheduled && !was_step_scheduled {
-            self.send_ordered((id, id), id, Delivery::RoutingStep);
+            self.send_ordered((id.0, id.0), id, Delivery::RoutingStep);
         }
         if timeout != previous_timeout {
             self.schedule_delivery(timeout, id, Delivery::Worker(Box::new(Input::Timeout)));
@@ -312,7 +313,7 @@ impl<L: ControlModel> Cluster<L> {
         }
         match output {
             Output::Controller(controller, message) => {
-                self.send_lossy((id, controller), (message.get_lane(), encode_value(&message)), id, || {
+                self.send_lossy((id.0, controller.0), (message.get_lane(), encode_value(&message)), id, || {
                     let message = message.clone();
                     Delivery::Callback(Box::new(move |cluster| L::handle_message(cluster, controller, id, message)))
                 })
@@ -320,19 +321,19 @@ impl<L: ControlModel> Cluster<L> {
             Output::Peer { peer, message, .. } => {
                 self.table_message_count +=
                     usize::from(!matches!(&message, PeerMessage::Session(envelope) if envelope.is_heartbeat()));
-                self.send_lossy((id, peer), (message.get_lane(), encode_value(&message)), peer, || {
+                self.send_lossy((id.0, peer.0), (message.get_lane(), encode_value(&message)), peer, || {
                     Delivery::Worker(Box::new(Input::Peer(id, message.clone())))
                 });
             }
-            Output::DisconnectPeer(peer) => _ = self.channel_times.remove(&(id, peer)),
-            Output::Store(snapshot) => self.send_ordered((id, id), id, Delivery::Write(snapshot)),
+            Output::DisconnectPeer(peer) => _ = self.channel_times.remove(&(id.0, peer.0)),
+            Output::Store(snapshot) => self.send_ordered((id.0, id.0), id, Delivery::Write(snapshot)),
             Output::Routing(mut input) => {
                 if let RoutingInput::Configure(tables) | RoutingInput::Rebuild(tables) = &mut input
                     && self.routing_ignores_events
                 {
                     tables.active.iter_mut().for_each(|active| active.network.event_batches.clear());
                 }
-                self.send_ordered((id, id), id, Delivery::Routing(input));
+                self.send_ordered((id.0, id.0), id, Delivery::Routing(input));
             }
             Output::StartTask(task_id, task) => {
                 let input =

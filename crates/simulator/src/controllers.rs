@@ -90,7 +90,7 @@ impl Controllers {
 
     fn create_config(&self) -> ClusterConfig {
         let create_node = |id: WorkerId| NodeConfig {
-            id: NodeId::worker(id),
+            id: NodeId::from(id),
             address: id.to_string(),
             api_address: String::new(),
             listen_address: None,
@@ -102,14 +102,14 @@ impl Controllers {
             cluster_id: String::new(),
             admin_token_sha256: String::new(),
             settings: Settings { standby_count: self.initial_standby_count, ..Settings::default() },
-            nodes: (1..=self.initial_worker_count).map(create_node).collect(),
+            nodes: (1..=self.initial_worker_count).map(WorkerId).map(create_node).collect(),
             path: Default::default(),
         }
     }
 }
 
 impl ControlModel for Controllers {
-    const CONTROLLERS: &[ControllerId] = &[1001, 1002, 1003];
+    const CONTROLLER_NUMBERS: &[u32] = &[1001, 1002, 1003];
 
     fn get_active(&self) -> &Configuration {
         self.state.get_active().unwrap()
@@ -142,7 +142,8 @@ impl Cluster {
 
     /// Starts a leader, unless the current term has one.
     pub(crate) fn elect_leader(&mut self) {
-        let (term, controller) = (self.leader.term, Controllers::CONTROLLERS[self.rng.random_range(0..3)]);
+        let (term, controller) =
+            (self.leader.term, ControllerId(Controllers::CONTROLLER_NUMBERS[self.rng.random_range(0..3)]));
         if self.leader.leaders.values().any(|leader| leader.0 == term) {
             return;
         }
@@ -263,7 +264,7 @@ impl Cluster {
 
     /// Workers with odd numbers share the controllers' machine, so their lock files can be inspected.
     fn probe_process(&mut self, term: u64, id: WorkerId, boot_id: u64) {
-        if id % 2 == 1 && !self.has_process(id) && self.get_disk(id).boot_id == boot_id {
+        if id.0 % 2 == 1 && !self.has_process(id) && self.get_disk(id).boot_id == boot_id {
             let input = Input::Worker(id, WorkerMessage::Stopped { boot_id });
             self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
         }

@@ -100,7 +100,7 @@ impl<L: ControlModel> Cluster<L> {
                 let [Some(&first), Some(&second)] = [first, second].map(|shard| shard_hosts.get(&shard)) else {
                     return false;
                 };
-                !cuts.contains(&(first, second)) && !cuts.contains(&(second, first))
+                !cuts.contains(&(first.0, second.0)) && !cuts.contains(&(second.0, first.0))
             };
             let result = self.read_component(origin, Query::Audit);
             let shard = roster.find_assignment(origin).map(|assignment| assignment.shard);

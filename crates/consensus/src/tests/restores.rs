@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{checksums::TableWriter, database::LOG, types::Entry};
+use metaroute_protocol::ControllerId;
 
 impl Controllers {
     fn load_history(&self, number: u32) -> StoredHistory<Lengths> {
@@ -28,7 +29,7 @@ impl Controllers {
             let (_, node) = &self.nodes[&number];
             let stored_confirmed = *node.attested_position.borrow();
             node.observe_worker(
-                1,
+                WorkerId(1),
                 &WorkerStatus { confirmed: stored_confirmed, stored_confirmed, ..WorkerStatus::default() },
             );
         }
@@ -40,7 +41,7 @@ impl Controllers {
         let stored_confirmed = self.commit_command(3);
         wait_for(|| {
             let (runtime, node) = &self.nodes[&self.find_leader()?.0];
-            node.observe_worker(1, &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
+            node.observe_worker(WorkerId(1), &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
             runtime.block_on(node.wait_for_attesters(stored_confirmed)).ok()
         });
         (2..=3).for_each(|number| self.kill_node(number));
@@ -179,7 +180,7 @@ fn last_entry_is_restored_only_with_proof_of_its_commit() {
         controllers.kill_node(1);
         let mut history = controllers.load_history(1);
         assert_eq!(history.summarize_history().unwrap().counters.version as usize, 1 + appended_lengths.len());
-        let evidence = history.collect_evidence(Some(1)).unwrap();
+        let evidence = history.collect_evidence(Some(ControllerId(1))).unwrap();
         apply_proven_log(&mut history, &[evidence]);
         assert_eq!(history.get_state(), [&[UNPROVEN_LENGTH], expected].concat());
         drop(history);
@@ -227,7 +228,7 @@ fn write_blocks_a_restore_whose_controller_crashed_before_it_took_effect() {
         let (runtime, node) = (Runtime::new().unwrap(), Arc::new(controllers.open_node(1).unwrap()));
         serve_peers(&runtime, node);
         for (_, peer) in controllers.nodes.values() {
-            wait_for(|| peer.list_current_reports().get(&1)?.pending_history_id);
+            wait_for(|| peer.list_current_reports().get(&ControllerId(1))?.pending_history_id);
         }
     }
     controllers.kill_node(1);
@@ -259,7 +260,7 @@ fn last_entry_counts_as_acknowledged_only_in_its_own_term() {
         controllers.kill_node(1);
         Runtime::new().unwrap().block_on(controllers.open_node(1).unwrap().log_store.save_vote(&vote)).unwrap();
         controllers.kill_node(1);
-        let evidence = controllers.load_history(1).collect_evidence(Some(1)).unwrap();
+        let evidence = controllers.load_history(1).collect_evidence(Some(ControllerId(1))).unwrap();
         assert_eq!(evidence.acknowledgment.is_some(), expected, "vote is {vote:?}");
     }
 }
@@ -305,7 +306,7 @@ fn committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_
         Runtime::new().unwrap().block_on(node.log_store.save_vote(&vote)).unwrap();
         drop(node);
         controllers.kill_node(number);
-        let evidence = controllers.load_history(number).collect_evidence(Some(number)).unwrap();
+        let evidence = controllers.load_history(number).collect_evidence(Some(ControllerId(number))).unwrap();
         assert_eq!(decide_commit(position, std::slice::from_ref(&evidence)), None, "controller {number} is no quorum");
         controllers.kill_node(number);
         evidence
@@ -354,7 +355,9 @@ fn disk_that_was_copied_before_its_restore_was_blocked_discards_no_write() {
     controllers.commit_command(3);
     controllers.start_node(1);
     for number in [2, 3] {
-        wait_for(|| controllers.nodes[&number].1.list_current_reports().get(&1)?.is_restore_blocked.then_some(()));
+        wait_for(|| {
+            controllers.nodes[&number].1.list_current_reports().get(&ControllerId(1))?.is_restore_blocked.then_some(())
+        });
     }
     controllers.start_with_empty_disk(1);
     controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2, 3]);

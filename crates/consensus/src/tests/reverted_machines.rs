@@ -42,7 +42,7 @@ impl Controllers {
     /// Whether controller `number`, once it has a peer's report, would pass the barrier with an attester that has `status`.
     fn can_pass_restart_barrier(&self, number: u32, status: &WorkerStatus) -> bool {
         let (_, node) = &self.nodes[&number];
-        node.observe_worker(1, status);
+        node.observe_worker(WorkerId(1), status);
         wait_for(|| {
             let barrier = node.restart_barrier.borrow();
             (!barrier.peers.is_empty()).then(|| barrier.compute_bound(REPORT_TIMEOUT).is_some())
@@ -55,18 +55,18 @@ impl Controllers {
         [3, 1].into_iter().for_each(|number| controllers.kill_node(number));
         let old_disk = fs::read(controllers.get_database_path(1)).unwrap();
         controllers.start_node(1);
-        controllers.nodes[&1].1.observe_worker(1, &create_status(old_position));
+        controllers.nodes[&1].1.observe_worker(WorkerId(1), &create_status(old_position));
         let confirmed = controllers.commit_command(2);
         wait_for(|| {
             let (runtime, node) = &controllers.nodes[&controllers.find_leader()?.0];
-            node.observe_worker(1, &create_status(confirmed));
+            node.observe_worker(WorkerId(1), &create_status(confirmed));
             runtime.block_on(node.wait_for_attesters(confirmed)).ok()
         });
         (1..=2).for_each(|number| controllers.kill_node(number));
         fs::write(controllers.get_database_path(1), old_disk).unwrap();
         for number in [1, 3] {
             controllers.start_node(number);
-            controllers.nodes[&number].1.observe_worker(1, &create_status(old_position));
+            controllers.nodes[&number].1.observe_worker(WorkerId(1), &create_status(old_position));
         }
         (controllers, confirmed)
     }

@@ -52,7 +52,7 @@ fn leader_has_no_successor_while_another_disk_is_stalled_too() {
                 peers.values().chain([&report]).filter(|report| report.disk_state == database::DiskState::Stalled);
             (stalled.count() >= stalled_count as usize).then_some((report, peers))
         });
-        assert_eq!(elections::find_successor(leader, &report, &peers, LogPosition::default()), None);
+        assert_eq!(elections::find_successor(ControllerId(leader), &report, &peers, LogPosition::default()), None);
         drop(stalls);
         controllers.commit_command(stalled_count as usize);
     }

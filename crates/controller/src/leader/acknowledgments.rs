@@ -37,7 +37,7 @@ fn require_none(
     if workers.is_empty() {
         return Ok(());
     }
-    let mut names = workers.iter().take(MAX_NAMED_COUNT).map(|&id| NodeId::worker(id)).join(", ");
+    let mut names = workers.iter().take(MAX_NAMED_COUNT).map(|&id| NodeId::from(id)).join(", ");
     if workers.len() > MAX_NAMED_COUNT {
         names += &format!(" and {} more", workers.len() - MAX_NAMED_COUNT);
     }

@@ -17,7 +17,7 @@ impl Leader {
     pub(super) fn plan_initial_workers(&self) -> Vec<Change> {
         let nodes = self.options.config.get_nodes(Role::Worker).take_while(|_| self.state.workers.is_empty());
         let mut changes = Vec::from_iter(nodes.map(|node| Change::AddWorker {
-            id: node.id.number,
+            id: WorkerId(node.id.number),
             address: node.address.clone(),
             api_address: node.api_address.clone(),
         }));
@@ -60,7 +60,7 @@ impl Leader {
     }
 
     pub(super) fn plan_worker_change(&self, request: &WorkerRequest, has_expired: bool) -> ApiResult<WriteAction> {
-        let (node, id) = (request.id, request.id.number);
+        let (node, id) = (request.id, WorkerId(request.id.number));
         let is_evicted = self.state.evicted_workers.contains(&id);
         match (&request.action, self.state.workers.get(&id)) {
             (WorkerAction::Evict, _) if is_evicted => Ok(WriteAction::DONE),
@@ -113,7 +113,7 @@ impl Leader {
         is_standby: bool,
         has_expired: bool,
     ) -> ApiResult<WriteAction> {
-        let id = node.number;
+        let id = WorkerId(node.number);
         let stored = self.registry.get_status(id).and_then(|status| status.stored);
         let is_lagging = stored < self.published.state.manifest.as_ref().map(|manifest| manifest.position);
         let state = self.registry.get_node_state(self.now, &self.state, id);
@@ -139,11 +139,11 @@ impl Leader {
             let placement = compute_placement(
                 &intent.network,
                 &shards,
-                |shard| shard == id || self.is_shard_running(shard),
+                |shard| shard == id.to_shard() || self.is_shard_running(shard),
                 Some(intent),
             );
-            if placement.members.contains_key(&id) {
-                changes.push(Change::SetHost { shard: id, host: Some(Host::new(id)) });
+            if placement.members.contains_key(&id.to_shard()) {
+                changes.push(Change::SetHost { shard: id.to_shard(), host: Some(Host::new(id)) });
                 changes.extend(set_placement(Blob::encode(&placement)));
                 return Ok(WriteAction::Append(changes));
             }

@@ -132,10 +132,10 @@ impl Leader {
         let set_host = |shard, worker| Change::SetHost { shard, host: Some(Host::new(worker)) };
         if hosts.is_empty()
             && self.intent.is_some()
-            && unhosted.iter().all(|shard| self.state.workers.contains_key(shard))
+            && unhosted.iter().all(|shard| self.state.workers.contains_key(&WorkerId::from_shard(*shard)))
         {
             // In database formats 1 to 8, each shard is on the worker of the same number.
-            return unhosted.into_iter().map(|shard| set_host(shard, shard)).collect();
+            return unhosted.into_iter().map(|shard| set_host(shard, WorkerId::from_shard(shard))).collect();
         }
         // A rollout needs the hosts of both placements until it has ended.
         let unused = hosts.keys().filter(|shard| !shards.contains(shard) && self.state.get_last_reserved().is_none());
@@ -151,7 +151,11 @@ impl Leader {
         let (up, down) = self.state.workers.keys().filter(|&&id| self.is_free(id)).partition(|&&id| self.is_up(id));
         let mut pairs = Vec::new();
         for mut workers in <[BTreeSet<WorkerId>; 2]>::from((up, down)) {
-            pairs.extend(shards.extract_if(.., |shard| workers.remove(shard)).map(|shard| (shard, shard)));
+            pairs.extend(
+                shards
+                    .extract_if(.., |shard| workers.remove(&WorkerId::from_shard(*shard)))
+                    .map(|shard| (shard, WorkerId::from_shard(shard))),
+            );
             pairs.extend(shards.drain(..workers.len().min(shards.len())).zip(workers));
         }
         pairs
@@ -261,8 +265,8 @@ impl Leader {
         }
         let replacement = Replacement {
             time: self.options.environment.get_timestamp(),
-            worker: NodeId::worker(host.worker),
-            successor: NodeId::worker(successor.worker),
+            worker: NodeId::from(host.worker),
+            successor: NodeId::from(successor.worker),
             fault,
         };
         let mut changes = self.plan_exclusion(host.worker, Change::SetHost { shard, host: Some(successor) });
@@ -275,8 +279,8 @@ impl Leader {
         let faulty_workers = self.state.workers.keys().filter_map(|&id| {
             let fault = self.find_fault(id).or(self.is_silent(id).then_some(WorkerFault::Silent))?;
             let host = fleet.find_shard(id).map(|shard| fleet.hosts[&shard]);
-            let successor = host.and_then(|host| host.successor).map(NodeId::worker);
-            Some(FaultyWorker { id: NodeId::worker(id), fault, is_host: host.is_some(), successor })
+            let successor = host.and_then(|host| host.successor).map(NodeId::from);
+            Some(FaultyWorker { id: NodeId::from(id), fault, is_host: host.is_some(), successor })
         });
         let health = check_health(&hosts).and_then(|()| check_connections(&hosts, |status| status.active.as_ref()));
         FleetStatus {

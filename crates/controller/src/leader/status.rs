@@ -94,7 +94,7 @@ impl Leader {
             prohibited_count: totals.as_ref().map(|totals| totals.prohibited_count),
             router_count: self.intent.as_ref().map_or(0, |intent| intent.network.router_count()),
             nodes: nodes.into_values().collect(),
-            evicted_workers: self.state.evicted_workers.iter().copied().map(NodeId::worker).collect(),
+            evicted_workers: self.state.evicted_workers.iter().copied().map(NodeId::from).collect(),
             fleet: Some(self.describe_fleet()),
             events: self.intent.as_ref().map(|intent| intent.format_events()).unwrap_or_default(),
             rollouts: self.state.rollouts.iter().map(|rollout| self.describe_rollout(rollout)).collect(),
@@ -107,7 +107,7 @@ impl Leader {
         let is_serving = state == NodeState::Recovering && status.is_some_and(|status| !status.is_recovering);
         let state = if is_serving { NodeState::Up } else { state };
         let running = status.filter(|_| state != NodeState::Stopped);
-        let (record, node_id) = (&self.state.workers[&id], NodeId::worker(id));
+        let (record, node_id) = (&self.state.workers[&id], NodeId::from(id));
         // `cluster.toml` was read when this process started, so it may lack the worker or have its previous machine.
         let configured =
             self.options.config.get_node(node_id).ok().filter(|node| node.api_address == record.api_address);
@@ -145,7 +145,7 @@ impl Leader {
                 .get_wait_reason(rollout)
                 .into_iter()
                 .flat_map(|reason| &reason.workers)
-                .map(|&id| NodeId::worker(id))
+                .map(|&id| NodeId::from(id))
                 .collect(),
         }
     }

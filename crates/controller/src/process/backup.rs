@@ -16,7 +16,8 @@ use metaroute_consensus::{
     WorkerAddresses, decide_commit, find_legacy_cluster_id, has_backup_content, summarize_backup, verify_backup,
 };
 use metaroute_protocol::{
-    Blob, Bytes, LogPosition, NetworkCache, Placement, Timestamp, Topology, Verdict, VerdictState, WorkerId,
+    Blob, Bytes, ControllerId, LogPosition, NetworkCache, Placement, Timestamp, Topology, Verdict, VerdictState,
+    WorkerId,
 };
 use metaroute_transport::{DataDirectory, NodeId, catch_database_panic, find_owner};
 use std::{
@@ -122,7 +123,7 @@ impl<'a> StagedRestore<'a> {
         // A file with another name may be a copy of another controller's database.
         let has_own_name = backup_path.canonicalize().is_ok_and(|path| path.ends_with(DATABASE_FILE_NAME));
         let owner = node_id.filter(|_| has_own_name).map(|id| find_first_owner(backup_path, directories).unwrap_or(id));
-        evidence.push(history.collect_evidence(owner.map(|id| id.number))?);
+        evidence.push(history.collect_evidence(owner.map(|id| ControllerId(id.number)))?);
         let skipped_positions = match (origin, node_id) {
             (BackupOrigin::LegacyBackup, None) => Vec::new(),
             // This format records commits, so a rollout without proof was in progress as far as the file knows.
@@ -232,7 +233,8 @@ fn inspect_database(
     let inspect_copy = || {
         let mut history = StoredHistory::<State>::load(copy?.path(), cluster_id)?;
         let summary = history.summarize_history()?;
-        let evidence = history.collect_evidence(find_first_owner(&path, directories).map(|id| id.number))?;
+        let evidence =
+            history.collect_evidence(find_first_owner(&path, directories).map(|id| ControllerId(id.number)))?;
         history.apply_log(&[])?;
         let list_known_versions = || {
             let mut versions = list_versions(&history)?;
@@ -333,7 +335,7 @@ pub(super) fn add_later_workers(
     let has_unknown_versions = state.workers.values().any(WorkerRecord::has_unknown_versions);
     let new_ids = Vec::from_iter(workers.keys().copied());
     for (id, WorkerAddresses { address, api_address }) in workers {
-        tracing::info!(worker = id, address, "keeping a worker that was added after the backup");
+        tracing::info!(worker = id.0, address, "keeping a worker that was added after the backup");
         let mut record = WorkerRecord { address, api_address, ..WorkerRecord::default() };
         record.reset_for_restore(has_unknown_versions);
         state.workers.insert(id, record);

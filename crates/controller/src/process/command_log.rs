@@ -17,12 +17,12 @@ pub(super) fn log_command(command: &Command) {
             Change::DeployVersion { .. } => info!("marking the committed version as deployed"),
             Change::FinishRollout { request_id, .. } => info!(request_id, "finishing a rollout"),
             Change::InjectEvents { request_id, .. } => info!(request_id, "injecting events"),
-            Change::AddWorker { id, address, .. } => info!(worker = id, address, "adding a worker"),
-            Change::EvictWorker(id) => info!(worker = id, "evicting a worker"),
+            Change::AddWorker { id, address, .. } => info!(worker = id.0, address, "adding a worker"),
+            Change::EvictWorker(id) => info!(worker = id.0, "evicting a worker"),
             Change::SetWorkerProcess { id, is_stopped, .. } => {
-                info!(worker = id, is_stopped, "recording a worker's process")
+                info!(worker = id.0, is_stopped, "recording a worker's process")
             }
-            Change::SetHost { shard, host } => debug!(shard, ?host, "setting the host of a shard"),
+            Change::SetHost { shard, host } => debug!(shard = shard.0, ?host, "setting the host of a shard"),
             Change::RecordReplacement(Replacement { worker, successor, fault, .. }) => {
                 warn!(%worker, %successor, %fault, "replacing a worker")
             }

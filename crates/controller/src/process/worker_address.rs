@@ -2,7 +2,7 @@
 
 use super::Controller;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{WorkerAction, WorkerRequest};
+use metaroute_protocol::{WorkerAction, WorkerId, WorkerRequest};
 use metaroute_transport::Endpoint;
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -18,20 +18,20 @@ impl Controller {
             return Ok(request);
         };
         let state = self.get_state();
-        if state.evicted_workers.contains(&id.number)
-            || state.workers.get(&id.number).is_some_and(|record| record.address == *address)
+        if state.evicted_workers.contains(&WorkerId(id.number))
+            || state.workers.get(&WorkerId(id.number)).is_some_and(|record| record.address == *address)
         {
             return Ok(request);
         }
         let (endpoint, start) = (Endpoint::new(&self.config, self.id).map_err(ApiError::internal)?, Instant::now());
         loop {
             // A worker listens before it connects to the controllers.
-            let was_running = self.is_worker_reachable(id.number);
+            let was_running = self.is_worker_reachable(WorkerId(id.number));
             let Err(error) = endpoint.connect(*id, address).await else {
                 return Ok(WorkerRequest { timeout: timeout.subtract(start.elapsed()), ..request });
             };
             tokio::time::sleep(RETRY_INTERVAL).await;
-            let is_running = was_running && self.is_worker_reachable(id.number);
+            let is_running = was_running && self.is_worker_reachable(WorkerId(id.number));
             let has_expired = start.elapsed() >= timeout.to_duration();
             if is_running && (has_expired || error.kind() != ErrorKind::TimedOut) {
                 return Err(ApiError::bad_input(format!(

@@ -33,7 +33,7 @@ pub(super) struct Link {
 impl Controller {
     /// Serves a connection until it fails or the worker opens a newer one.
     pub(super) async fn serve_worker(&self, connection: Connection) -> anyhow::Result<()> {
-        let worker = connection.peer.number;
+        let worker = WorkerId(connection.peer.number);
         let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, idle_since) = watch::channel(None);
         self.workers.send_modify(|links| {
@@ -117,16 +117,16 @@ impl Controller {
             .get(&worker)
             .is_none_or(|link| link.last_status.is_none() || link.queue.try_send(message).is_err())
         {
-            tracing::trace!(worker, "dropped a message");
+            tracing::trace!(worker = worker.0, "dropped a message");
         }
     }
 
     /// Returns true on evidence that process `boot_id` of a worker on this machine has ended. It blocks on the disk.
     pub(super) fn has_worker_ended(&self, worker: WorkerId, boot_id: u64) -> bool {
-        let node = self.config.get_node(NodeId::worker(worker)).ok();
+        let node = self.config.get_node(NodeId::from(worker)).ok();
         // A worker that is not in this process's configuration, or that systemd runs, has its directory beside ours.
         let path = node.and_then(|node| self.config.get_data_directory(node));
-        let path = path.unwrap_or_else(|| self.data_directory.with_file_name(NodeId::worker(worker).to_string()));
+        let path = path.unwrap_or_else(|| self.data_directory.with_file_name(NodeId::from(worker).to_string()));
         has_process_ended(&path, boot_id)
     }
 
@@ -173,7 +173,7 @@ impl Controller {
 
     /// Workers do not store each other's API addresses, so only `cluster.toml` can supply one.
     fn add_api_address(&self, worker: WorkerId, address: String) -> WorkerAddresses {
-        let node = self.config.get_node(NodeId::worker(worker)).ok().filter(|node| node.address == address);
+        let node = self.config.get_node(NodeId::from(worker)).ok().filter(|node| node.address == address);
         WorkerAddresses { api_address: node.map(|node| node.api_address.clone()).unwrap_or_default(), address }
     }
 

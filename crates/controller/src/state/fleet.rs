@@ -58,7 +58,7 @@ impl Fleet {
     ) -> BTreeSet<ShardId> {
         let shards = BTreeSet::from_iter(current.iter().flat_map(|placement| placement.members.keys().copied()));
         let new_count = self.count_max_shards(worker_count).saturating_sub(shards.len());
-        &shards | &new_ids.filter(|id| !shards.contains(id)).take(new_count).collect()
+        &shards | &new_ids.map(WorkerId::to_shard).filter(|id| !shards.contains(id)).take(new_count).collect()
     }
 }
 
@@ -122,17 +122,17 @@ mod tests {
     fn create_state(worker_count: u32, workers_per_machine: u32) -> State {
         let create_record =
             |id| WorkerRecord { address: format!("machine-{}:{id}", id / workers_per_machine), ..Default::default() };
-        State { workers: (0..worker_count).map(|id| (id, create_record(id))).collect(), ..State::default() }
+        State { workers: (0..worker_count).map(|id| (WorkerId(id), create_record(id))).collect(), ..State::default() }
     }
 
     #[test]
     fn a_large_cluster_has_15_attesters_on_as_many_machines_as_possible() {
         assert_eq!(create_state(32, 1).choose_attesters().len(), 32);
-        let machines = Vec::from_iter(create_state(120, 40).choose_attesters().into_iter().map(|id| id / 40));
+        let machines = Vec::from_iter(create_state(120, 40).choose_attesters().into_iter().map(|id| id.0 / 40));
         assert_eq!(machines, [[0; 5], [1; 5], [2; 5]].concat());
         let mut state = create_state(1000, 1);
-        state.fleet.hosts = (500..630).map(|id| (id, Host::new(id))).collect();
-        assert_eq!(state.choose_attesters(), (500..515).collect());
+        state.fleet.hosts = (500..630).map(|id| (ShardId(id), Host::new(WorkerId(id)))).collect();
+        assert_eq!(state.choose_attesters(), (500..515).map(WorkerId).collect());
     }
 
     #[test]

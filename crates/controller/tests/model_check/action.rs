@@ -81,7 +81,7 @@ impl Cluster {
         let is_time_relevant = self.isolated_worker.is_some() || (self.fault_count == 0 && self.now < 2 * TIME_STEP);
         add_if(self.standby_count > 0 && is_time_relevant && self.now < END_TIME, Action::PassTime);
         for node in &self.status.nodes {
-            let (id, machine) = (node.id.number, &self.machines[&node.id.number]);
+            let (id, machine) = (WorkerId(node.id.number), &self.machines[&WorkerId(node.id.number)]);
             let Some(crashed) = machine.crashed_process else { continue };
             let reported_summary = machine.reports.get(&crashed.boot_id).map(|report| report.summary);
             add_if(reported_summary != Some(self.summarize_process(id, crashed)), Action::DeliverFinalStatus(id));

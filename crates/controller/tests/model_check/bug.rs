@@ -27,7 +27,9 @@ impl Bug {
             Self::CommitWithoutLastAcknowledgment if is_last => summary.prepared = target.prepared,
             Self::DeployWithoutLastAcknowledgment if is_last => summary.active = target.active,
             Self::IgnoreAcknowledgedEpoch => summary.prepared = summary.prepared.and(target.prepared),
-            Self::IgnoreMissingPeers if cluster.partitioned_worker.is_some() => report.component = WORKER_IDS.into(),
+            Self::IgnoreMissingPeers if cluster.partitioned_worker.is_some() => {
+                report.component = WORKER_IDS.map(WorkerId::to_shard).into()
+            }
             _ => {}
         }
     }

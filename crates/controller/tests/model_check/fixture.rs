@@ -16,7 +16,7 @@ use metaroute_transport::{ClusterConfig, NodeId};
 use metaroute_worker::{TaskRunner, WorkerTask};
 use serde_json::json;
 
-pub(crate) const WORKER_IDS: [WorkerId; 3] = [1, 2, 3];
+pub(crate) const WORKER_IDS: [WorkerId; 3] = [WorkerId(1), WorkerId(2), WorkerId(3)];
 /// Far below the leader's other timeouts, so that passing it affects only rollouts.
 pub(crate) const ROLLOUT_TIMEOUT: Duration = Duration::from_millis(1);
 /// The time that [`PassTime`](crate::action::Action::PassTime) takes, and the time from which it no longer occurs.
@@ -45,7 +45,7 @@ pub(crate) enum Client {
 impl Client {
     pub(crate) fn create_write(self) -> Write {
         let change_worker = |id, action| {
-            let request = WorkerRequest { id: NodeId::worker(id), action, timeout: Timeout::default() };
+            let request = WorkerRequest { id: NodeId::from(id), action, timeout: Timeout::default() };
             Write::Administer { request_id: format!("{self:?}"), action: AdminAction::ChangeWorker(request) }
         };
         match self {
@@ -101,7 +101,7 @@ fn create_submission(number: u32, expect_version: Option<u64>) -> Submission {
 }
 
 pub(crate) fn create_config(standby_count: u32) -> ClusterConfig {
-    let nodes = WORKER_IDS.map(|id| json!({ "id": NodeId::worker(id), "address": "", "api_address": "" }));
+    let nodes = WORKER_IDS.map(|id| json!({ "id": NodeId::from(id), "address": "", "api_address": "" }));
     let config = json!({ "format_version": 1, "cluster_id": "", "admin_token_sha256": "", "nodes": nodes, "settings": { "standby_count": standby_count } });
     serde_json::from_value(config).unwrap()
 }

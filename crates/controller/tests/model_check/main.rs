@@ -11,6 +11,7 @@ mod fixture;
 mod history;
 mod worker;
 
+use metaroute_protocol::WorkerId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::action::{Action, Fault};
@@ -27,9 +28,9 @@ const ALL_FAULTS: &[Fault] = &[
     Fault::ReplaceLeader,
     Fault::FailAppend,
     Fault::PassDeadline,
-    Fault::Crash(3),
-    Fault::Disconnect(2),
-    Fault::Partition(2),
+    Fault::Crash(WorkerId(3)),
+    Fault::Disconnect(WorkerId(2)),
+    Fault::Partition(WorkerId(2)),
     Fault::StartClient(Client::Inject),
     SECOND_ROLLOUT,
     Fault::StartClient(Client::Rollout { number: 3, expected_version: Some(1) }),
@@ -98,7 +99,7 @@ impl Model for RolloutModel {
         cluster.apply_action(action, self.bug);
         // With several clients or with leases, only one worker's messages can be late. All three give too many states.
         let late_id = if self.standby_count > 0 { 2 } else { 3 };
-        let is_immediate = |action: &Action| matches!(*action, Action::FollowDirective(id) | Action::DeliverStatus(id) if id != late_id);
+        let is_immediate = |action: &Action| matches!(*action, Action::FollowDirective(id) | Action::DeliverStatus(id) if id != WorkerId(late_id));
         while (self.clients.len() > 1 || self.standby_count > 0)
             && let Some(action) = cluster.list_fair_actions().into_iter().find(is_immediate)
         {
@@ -123,17 +124,17 @@ impl Model for RolloutModel {
             Property::sometimes("a client sees `committed`", |_, cluster| has_verdict(cluster, "committed", Some(2))),
             Property::sometimes("two rollouts are deployed", |_, cluster| has_verdict(cluster, "deployed", Some(3))),
             Property::sometimes("a replaced host returns during a rollout", |_, cluster: &Cluster| {
-                cluster.find_assignment(2).is_none()
+                cluster.find_assignment(WorkerId(2)).is_none()
                     && cluster.isolated_worker.is_none()
                     && !cluster.state.rollouts.is_empty()
             }),
             Property::sometimes("a version is deployed while a replaced host runs alone", |_, cluster: &Cluster| {
                 cluster.isolated_worker.is_some()
-                    && cluster.find_assignment(2).is_none()
+                    && cluster.find_assignment(WorkerId(2)).is_none()
                     && cluster.state.deployed_version > 1
             }),
             Property::sometimes("a rollout skips a crashed worker", |_, cluster: &Cluster| {
-                let machine = &cluster.machines[&3];
+                let machine = &cluster.machines[&WorkerId(3)];
                 let table = machine.crashed_process.and_then(|process| process.target.active);
                 machine.process.is_none() && table.is_some_and(|table| table.version < cluster.state.deployed_version)
             }),
@@ -168,7 +169,7 @@ fn batches_keep_every_invariant() {
         Fault::ReplaceLeader,
         Fault::FailAppend,
         Fault::PassDeadline,
-        Fault::Partition(2),
+        Fault::Partition(WorkerId(2)),
         Fault::StartClient(Client::Inject),
     ];
     check_invariants(CONCURRENT_EDITS, (0, 1), &faults, &["a rollout is refused", "a batch is committed"]);
@@ -178,7 +179,12 @@ fn batches_keep_every_invariant() {
 fn replacements_keep_every_invariant() {
     let properties =
         ["a replaced host returns during a rollout", "a version is deployed while a replaced host runs alone"];
-    check_invariants(LONG_ROLLOUT, (1, 1), &[Fault::Isolate(2), Fault::ReplaceLeader, Fault::FailAppend], &properties);
+    check_invariants(
+        LONG_ROLLOUT,
+        (1, 1),
+        &[Fault::Isolate(WorkerId(2)), Fault::ReplaceLeader, Fault::FailAppend],
+        &properties,
+    );
 }
 
 /// Explores `clients` under those of `all_faults` that the environment selects.
@@ -212,11 +218,11 @@ fn planted_bugs_are_detected() {
         (Bug::CommitWithoutLastAcknowledgment, &[], Invariant::CommitIsAcknowledged),
         (Bug::DeployWithoutLastAcknowledgment, &[], Invariant::DeployedVersionIsActive),
         (Bug::IgnoreAcknowledgedEpoch, &[Fault::StartClient(Client::Inject)], Invariant::CommitIsAcknowledged),
-        (Bug::IgnoreMissingPeers, &[Fault::Partition(2)], Invariant::CommitHasNoPartition),
-        (Bug::TreatSilenceAsStopped, &[Fault::Disconnect(2)], Invariant::StoppedWorkerIsNotServing),
+        (Bug::IgnoreMissingPeers, &[Fault::Partition(WorkerId(2))], Invariant::CommitHasNoPartition),
+        (Bug::TreatSilenceAsStopped, &[Fault::Disconnect(WorkerId(2))], Invariant::StoppedWorkerIsNotServing),
         (Bug::IgnoreRevision, &[Fault::FailAppend], Invariant::VerdictIsFinal),
         (Bug::ReuseAbortedVersion, &[Fault::PassDeadline, SECOND_ROLLOUT], Invariant::VersionIsUnique),
-        (Bug::CountLeaseFromArrival, &[Fault::Isolate(2)], Invariant::LeaseIsExclusive),
+        (Bug::CountLeaseFromArrival, &[Fault::Isolate(WorkerId(2))], Invariant::LeaseIsExclusive),
     ];
     for (bug, faults, expected) in cases {
         let needs_standby = expected == Invariant::LeaseIsExclusive;

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use metaroute_protocol::{
-    Assignment, Convergence, Incarnation, Lease, LogPosition, ShardId, TableStatus, Totals, ViewId, WorkerStatus,
+    Assignment, Convergence, Incarnation, Lease, LogPosition, ShardId, TableStatus, Totals, ViewId, WorkerId,
+    WorkerStatus,
 };
 
 use crate::fixture::WORKER_IDS;
@@ -93,11 +94,11 @@ impl Report {
     }
 
     fn to_table_status(&self, shard: ShardId, Table { version, epoch, digest }: Table) -> TableStatus {
-        let neighbors = WORKER_IDS.into_iter().filter(|&peer| peer != shard);
+        let neighbors = WORKER_IDS.map(WorkerId::to_shard).into_iter().filter(|&peer| peer != shard);
         let (peers, missing_peers) = neighbors.partition(|peer| self.component.contains(peer));
-        let view = ViewId { counter: self.component.iter().map(|id| 1 << id).sum(), ..ViewId::default() };
+        let view = ViewId { counter: self.component.iter().map(|id| 1 << id.0).sum(), ..ViewId::default() };
         // The first worker never fails, so it reports the whole digest.
-        let totals = Totals { digest: if shard == WORKER_IDS[0] { digest } else { 0 }, ..Totals::default() };
+        let totals = Totals { digest: if shard == WORKER_IDS[0].to_shard() { digest } else { 0 }, ..Totals::default() };
         TableStatus {
             version,
             epoch,

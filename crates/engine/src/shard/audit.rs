@@ -1,6 +1,6 @@
 //! The audits of a shard: the one that closes an open block, and the one of a block at rest.
 
-use super::WorkerIndex;
+use super::ShardId;
 use super::border::Advertiser;
 use super::context::{Context, Pool};
 use super::exports::trace_hosted_paths;
@@ -26,7 +26,7 @@ pub struct ShardAudit {
     pub totals: Totals,
     /// For each sender and receiver, the checksum of the weights and paths that the one has selected, minus that of those
     /// that the other has received. Zeros are omitted, so an entry is a violation once both shards are included.
-    pub imbalances: BTreeMap<[WorkerIndex; 2], u64>,
+    pub imbalances: BTreeMap<[ShardId; 2], u64>,
 }
 
 impl ShardAudit {
@@ -64,7 +64,7 @@ impl ShardAudit {
         Totals { violation_count: self.totals.violation_count + self.imbalances.len() as u64, ..self.totals.clone() }
     }
 
-    fn add_imbalances(&mut self, imbalances: impl IntoIterator<Item = ([WorkerIndex; 2], u64)>) {
+    fn add_imbalances(&mut self, imbalances: impl IntoIterator<Item = ([ShardId; 2], u64)>) {
         for (session, checksum) in imbalances {
             let sum = self.imbalances.remove(&session).unwrap_or(0).wrapping_add(checksum);
             self.imbalances.extend((sum != 0).then_some((session, sum)));

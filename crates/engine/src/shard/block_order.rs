@@ -3,7 +3,7 @@
 //! It is a function of the classes and the placement, so a restarted worker has the same one as its peers. Blocks are
 //! filled in *segments*, whose boundaries depend on their content, so a new class shifts only the lanes of its segment.
 
-use super::WorkerIndex;
+use super::ShardId;
 use crate::lane_hashes::mix_bits;
 use crate::{ClassId, Classes, LANE_COUNT};
 use itertools::Itertools;
@@ -26,7 +26,7 @@ pub(super) struct BlockOrder {
 }
 
 impl BlockOrder {
-    pub(super) fn new(network: &Network, owners: &[WorkerIndex], classes: &Classes) -> Self {
+    pub(super) fn new(network: &Network, owners: &[ShardId], classes: &Classes) -> Self {
         let mut router_ranks = vec![0; owners.len()];
         let routers = (0..owners.len()).sorted_by_key(|&router| owners[router]);
         (0..).zip(routers).for_each(|(rank, router)| router_ranks[router] = rank);

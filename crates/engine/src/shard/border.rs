@@ -1,7 +1,7 @@
 //! The routers at either end of the links between a shard and the others. It depends on the topology and the placement
 //! alone, so neither events, nor the policy, nor a lost session change its indexes.
 
-use super::WorkerIndex;
+use super::ShardId;
 use super::path::Hops;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
@@ -17,10 +17,10 @@ pub(super) struct Advertiser {
 
 pub(super) struct Border {
     /// The shard of each router.
-    pub(super) owners: Arc<[WorkerIndex]>,
-    pub(super) local: WorkerIndex,
+    pub(super) owners: Arc<[ShardId]>,
+    pub(super) local: ShardId,
     /// The shards that host a neighbor of a hosted router, in ascending order.
-    pub(super) peers: Vec<WorkerIndex>,
+    pub(super) peers: Vec<ShardId>,
     pub(super) hops: Hops,
     /// The remote routers, sorted.
     pub(super) imports: Vec<Advertiser>,
@@ -35,7 +35,7 @@ pub(super) struct Border {
 }
 
 impl Border {
-    pub(super) fn new(network: &Network, owners: Arc<[WorkerIndex]>, local: WorkerIndex) -> Self {
+    pub(super) fn new(network: &Network, owners: Arc<[ShardId]>, local: ShardId) -> Self {
         let list_other_owners = |router: RouterId| {
             let senders = network.get_incoming_arcs(router).iter().map(|&arc| owners[network.get_sender(arc) as usize]);
             senders.filter(|&owner| owner != owners[router as usize]).sorted_unstable().dedup()

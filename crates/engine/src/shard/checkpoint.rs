@@ -2,7 +2,7 @@
 
 use super::border::Border;
 use super::stored_block::{StoredBlock, StoredLane};
-use super::{ShardSetup, WorkerIndex};
+use super::{ShardId, ShardSetup};
 use metaroute_network::{ArcId, DestinationId, Network};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -16,7 +16,7 @@ pub struct CheckpointId(pub [u64; 3]);
 
 /// The pairs of shards that have no session. The links between their routers are down.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MissingSessions(BTreeSet<[WorkerIndex; 2]>);
+pub struct MissingSessions(BTreeSet<[ShardId; 2]>);
 
 impl MissingSessions {
     pub fn merge(&mut self, other: Self) {
@@ -28,18 +28,18 @@ impl MissingSessions {
         border.peers.iter().map(|&peer| !self.contains([border.local, peer])).collect()
     }
 
-    pub fn contains(&self, [left, right]: [WorkerIndex; 2]) -> bool {
+    pub fn contains(&self, [left, right]: [ShardId; 2]) -> bool {
         left != right && self.0.contains(&[left.min(right), left.max(right)])
     }
 
-    pub(super) fn contains_arc(&self, network: &Network, owners: &[WorkerIndex], arc: ArcId) -> bool {
+    pub(super) fn contains_arc(&self, network: &Network, owners: &[ShardId], arc: ArcId) -> bool {
         !self.0.is_empty()
             && self.contains([network.get_sender(arc), network.get_receiver(arc)].map(|router| owners[router as usize]))
     }
 }
 
-impl FromIterator<[WorkerIndex; 2]> for MissingSessions {
-    fn from_iter<I: IntoIterator<Item = [WorkerIndex; 2]>>(pairs: I) -> Self {
+impl FromIterator<[ShardId; 2]> for MissingSessions {
+    fn from_iter<I: IntoIterator<Item = [ShardId; 2]>>(pairs: I) -> Self {
         Self(pairs.into_iter().map(|[left, right]| [left.min(right), left.max(right)]).collect())
     }
 }

@@ -5,7 +5,7 @@
 
 use super::message::{read_section, write_section};
 use super::open_block::OpenBlock;
-use super::{ShardRun, UpdateError, WorkerIndex};
+use super::{ShardId, ShardRun, UpdateError};
 use crate::schedule::Phase;
 use bytes::Bytes;
 use itertools::Itertools;
@@ -32,7 +32,7 @@ struct GroupBlock {
 }
 
 /// The message of one sweep for each worker that gets one.
-pub type SweepMessages = Vec<(WorkerIndex, Bytes)>;
+pub type SweepMessages = Vec<(ShardId, Bytes)>;
 
 impl OpenGroup {
     /// Opens group `index` of `run` in `phase`.
@@ -54,7 +54,7 @@ impl OpenGroup {
     }
 
     /// Queues a `message` from `worker`. After an error the run must be dropped.
-    pub fn receive_message(&mut self, run: &ShardRun, worker: WorkerIndex, message: &Bytes) -> Result<(), UpdateError> {
+    pub fn receive_message(&mut self, run: &ShardRun, worker: ShardId, message: &Bytes) -> Result<(), UpdateError> {
         let (context, mut remaining) = (run.context(), &message[..]);
         let peer = context.border().peers.binary_search(&worker).ok().filter(|&peer| context.is_connected[peer]);
         let peer = peer.ok_or(UpdateError::NotConnected(worker))?;

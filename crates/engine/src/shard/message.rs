@@ -3,7 +3,7 @@
 //! A message is a sequence of *sections*: the index of a block in its group, a length, and some updates. An update is an
 //! [`UpdateHeader`], and the [routes](super::route_codec) of the offered lanes.
 
-use super::WorkerIndex;
+use super::ShardId;
 use crate::simd::LaneMask;
 use crate::varint::{read_varint, write_varint};
 use bytes::{Buf, BufMut};
@@ -14,9 +14,9 @@ use std::ops::Range;
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UpdateError {
     #[error("worker {0} is not a connected peer")]
-    NotConnected(WorkerIndex),
+    NotConnected(ShardId),
     #[error("the updates from worker {0} are malformed")]
-    Malformed(WorkerIndex),
+    Malformed(ShardId),
 }
 
 /// The changed routes of one router in one block.

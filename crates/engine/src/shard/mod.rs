@@ -58,8 +58,10 @@ use context::Context;
 use metaroute_network::{DestinationId, RouterId};
 use std::sync::Arc;
 
-/// Identifies a shard in a placement.
-pub type WorkerIndex = u32;
+metaroute_network::define_id! {
+    /// Identifies a group of routers that one worker hosts.
+    ShardId
+}
 
 /// The stable routes of the routers of one worker. A successor shares the blocks that stay the same.
 pub struct Shard {

@@ -8,7 +8,7 @@ use super::path_tracer::PathTracers;
 use super::route_changes::count_route_changes;
 use super::route_codec::RouteCodec;
 use super::tasks::{BlockResult, ClosedBlock, Task, distribute_lanes, list_tasks};
-use super::{BlockBases, Checkpoint, CheckpointId, Shard, ShardAudit, ShardPlan, UpdateError, WorkerIndex, Workload};
+use super::{BlockBases, Checkpoint, CheckpointId, Shard, ShardAudit, ShardId, ShardPlan, UpdateError, Workload};
 use crate::LANE_COUNT;
 use crate::schedule::{LAST_PHASE, Phase, TRANSIT_PHASE};
 use crate::simd::{LaneMask, Word, iterate_lanes};
@@ -67,7 +67,7 @@ impl ShardRun {
     pub fn new(
         id: CheckpointId,
         plan: ShardPlan,
-        mut peer_bases: BTreeMap<WorkerIndex, BlockBases>,
+        mut peer_bases: BTreeMap<ShardId, BlockBases>,
         initial_state: InitialState,
     ) -> Self {
         let peers = plan.context.border().peers.iter();

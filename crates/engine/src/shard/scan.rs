@@ -104,7 +104,7 @@ mod tests {
     use super::{MIN_SCRUB_COUNT, SCRUB_DIVISOR};
     use crate::prefilters::Prefilters;
     use crate::shard::sparse_masks::SparseMasks;
-    use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardPlan, ShardRun, ShardSetup};
+    use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardId, ShardPlan, ShardRun, ShardSetup};
     use crate::{OpenGroup, Violation, ViolationKind};
     use itertools::Itertools;
     use metaroute_network::{Event, GeneratorOptions, Network, generate_network};
@@ -114,7 +114,7 @@ mod tests {
     fn converge_shard(network: &Network, previous: Option<&Shard>) -> Shard {
         let policy = compile_policy("policy hops = distance(max = 99) { originate 0  extend add 1 }");
         let model = Arc::new(Model::new(Arc::new(policy), network.clone()).unwrap());
-        let setup = Arc::new(ShardSetup::new(model, &vec![0; network.router_count()], 0, None));
+        let setup = Arc::new(ShardSetup::new(model, &vec![ShardId(0); network.router_count()], ShardId(0), None));
         let plan = ShardPlan::new(setup, MissingSessions::default(), previous.map(Shard::checkpoint));
         run_plan(plan, previous)
     }
@@ -177,8 +177,11 @@ mod tests {
             );
             Arc::new(Model::new(Arc::new(compile_policy(&source)), network.clone()).unwrap())
         });
-        let mut plan =
-            ShardPlan::new(Arc::new(ShardSetup::new(model, &[0; 3], 0, None)), MissingSessions::default(), []);
+        let mut plan = ShardPlan::new(
+            Arc::new(ShardSetup::new(model, &[ShardId(0); 3], ShardId(0), None)),
+            MissingSessions::default(),
+            [],
+        );
         let graph = &mut Arc::get_mut(&mut plan.context).unwrap().graph;
         graph.prefilters = Prefilters::new(&filtered_model, (&graph.outgoing, 3), vec![0; network.arc_count()].into());
         let totals = run_plan(plan, None).run_audit().totals;

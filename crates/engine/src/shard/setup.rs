@@ -1,6 +1,6 @@
 //! A model as one shard runs it.
 
-use super::WorkerIndex;
+use super::ShardId;
 use super::block_order::BlockOrder;
 use super::border::Border;
 use crate::compile::Extensions;
@@ -24,7 +24,7 @@ pub struct ShardSetup {
 
 impl ShardSetup {
     /// Sets up shard `local`. `owners` has the shard of each router. `previous` only saves time.
-    pub fn new(model: Arc<Model>, owners: &[WorkerIndex], local: WorkerIndex, previous: Option<&Self>) -> Self {
+    pub fn new(model: Arc<Model>, owners: &[ShardId], local: ShardId, previous: Option<&Self>) -> Self {
         let network = model.network();
         let has_same_registers = |old: &&Self| old.model.layout.registers == model.layout.registers;
         let same_border = previous.filter(|previous| previous.has_border(network, owners, local));
@@ -71,7 +71,7 @@ impl ShardSetup {
         state.finish()
     }
 
-    pub(super) fn has_border(&self, network: &Network, owners: &[WorkerIndex], local: WorkerIndex) -> bool {
+    pub(super) fn has_border(&self, network: &Network, owners: &[ShardId], local: ShardId) -> bool {
         (&*self.border.owners, self.border.local) == (owners, local) && self.model.network().has_same_topology(network)
     }
 

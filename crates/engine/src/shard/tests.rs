@@ -4,7 +4,7 @@ use super::message::{UpdateHeader, read_section, write_section};
 use super::{
     CheckpointId, InitialState, MissingSessions, OpenGroup, Shard, ShardAudit, ShardPlan, ShardRun, ShardSetup,
 };
-use super::{UpdateError, WorkerIndex};
+use super::{ShardId, UpdateError};
 use crate::{Model, Selection};
 use metaroute_network::Network;
 use metaroute_testing::compile_policy;
@@ -19,7 +19,7 @@ struct TestRun {
 }
 
 impl TestRun {
-    fn run_sweep(&mut self, messages: &[(WorkerIndex, &[u8])]) -> Result<Vec<(WorkerIndex, Vec<u8>)>, UpdateError> {
+    fn run_sweep(&mut self, messages: &[(ShardId, &[u8])]) -> Result<Vec<(ShardId, Vec<u8>)>, UpdateError> {
         for &(worker, message) in messages {
             self.group.receive_message(&self.run, worker, &message.to_vec().into())?;
         }
@@ -40,7 +40,7 @@ fn start_runs() -> [TestRun; 3] {
     let network = Network::from_csv("name\na\nb\nc\nd", links, "prefix,router\n10.0.0.0/8,a").unwrap();
     let model = Arc::new(Model::new(Arc::new(compile_policy(source)), network).unwrap());
     [0, 1, 2].map(|local| {
-        let setup = Arc::new(ShardSetup::new(model.clone(), &[0, 1, 2, 2], local, None));
+        let setup = Arc::new(ShardSetup::new(model.clone(), &[0, 1, 2, 2].map(ShardId), ShardId(local), None));
         let run = ShardRun::new(
             CheckpointId::default(),
             ShardPlan::new(setup, MissingSessions::default(), []),
@@ -54,13 +54,13 @@ fn start_runs() -> [TestRun; 3] {
 /// Returns the advertisement of `b` to shard 2.
 fn advertise_origin(runs: &mut [TestRun; 3]) -> Vec<u8> {
     let (_, message) = runs[0].run_sweep(&[]).unwrap().remove(0);
-    runs[1].run_sweep(&[(0, &message)]).unwrap().remove(0).1
+    runs[1].run_sweep(&[(ShardId(0), &message)]).unwrap().remove(0).1
 }
 
 /// Delivers `message` to shard 2, and its answer. Returns the imbalances of the closing audits and of new audits.
 fn list_imbalances(mut runs: [TestRun; 3], message: Vec<u8>) -> [Vec<[u32; 2]>; 2] {
-    for (_, answer) in runs[2].run_sweep(&[(1, &message)]).unwrap() {
-        assert_eq!(runs[1].run_sweep(&[(2, &answer)]), Ok(Vec::new()));
+    for (_, answer) in runs[2].run_sweep(&[(ShardId(1), &message)]).unwrap() {
+        assert_eq!(runs[1].run_sweep(&[(ShardId(2), &answer)]), Ok(Vec::new()));
     }
     let mut audits = <[ShardAudit; 2]>::default();
     for run in runs {
@@ -68,7 +68,7 @@ fn list_imbalances(mut runs: [TestRun; 3], message: Vec<u8>) -> [Vec<[u32; 2]>; 
         audits[0].merge(shard.closing_audit());
         audits[1].merge(&shard.run_audit());
     }
-    audits.map(|audit| audit.imbalances.into_keys().collect())
+    audits.map(|audit| audit.imbalances.into_keys().map(|session| session.map(|shard| shard.0)).collect())
 }
 
 #[test]
@@ -98,26 +98,29 @@ fn a_path_must_lead_to_an_origin() {
         assert_eq!(message.pop(), Some(0b1_00), "the path is one hop, over the first link");
         message.push(path);
         let [.., mut run] = runs;
-        run.run_sweep(&[(1, &message)]).unwrap();
+        run.run_sweep(&[(ShardId(1), &message)]).unwrap();
         assert_eq!(run.finish().closing_audit().totals.violations[0].router, router);
     }
     let mut runs = start_runs();
     let message = advertise_origin(&mut runs);
-    assert_eq!(runs[2].run_sweep(&[(1, &message[..message.len() - 1])]), Err(UpdateError::Malformed(1)));
+    assert_eq!(
+        runs[2].run_sweep(&[(ShardId(1), &message[..message.len() - 1])]),
+        Err(UpdateError::Malformed(ShardId(1)))
+    );
 }
 
 #[test]
 fn a_router_refuses_a_path_that_contains_it() {
     let mut runs = start_runs();
     let message = advertise_origin(&mut runs);
-    let (_, path_through_b) = runs[2].run_sweep(&[(1, &message)]).unwrap().remove(0);
+    let (_, path_through_b) = runs[2].run_sweep(&[(ShardId(1), &message)]).unwrap().remove(0);
     let (mut update, mut withdrawal) = (Vec::new(), Vec::new());
     UpdateHeader { router: 0, withdrawn: 1, offered: 0 }.encode(&mut update);
     write_section(&mut withdrawal, 0, &update);
 
     let [_, mut run, _] = runs;
-    let messages = run.run_sweep(&[(2, &path_through_b), (0, &withdrawal)]).unwrap();
-    let [(2, message)] = &messages[..] else { panic!("expected one message, to shard 2: {messages:?}") };
+    let messages = run.run_sweep(&[(ShardId(2), &path_through_b), (ShardId(0), &withdrawal)]).unwrap();
+    let [(ShardId(2), message)] = &messages[..] else { panic!("expected one message, to shard 2: {messages:?}") };
     let header = UpdateHeader::decode(&mut read_section(&mut &message[..]).unwrap().1).unwrap();
     assert_eq!((header.router, header.withdrawn, header.offered), (1, 1, 0));
     assert_eq!(run.finish().get_selection(1, 0), Selection::Prohibited);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_engine::{Simulation, Totals};
+use metaroute_engine::{ShardId, Simulation, Totals};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_policy::{Sources, compile};
 use metaroute_testing::{EditSequence, RandomCase, TestRng, compile_policy, create_rng, for_each_seed};
@@ -77,7 +77,7 @@ fn each_mutation_of_a_random_policy_matches_the_oracle() {
 fn shards_run_policies_with_many_rules_and_communities() {
     for_each_seed(36, |seed| {
         let mut sequence = EditSequence::new(seed);
-        let owners = (0..sequence.network.router_count() as u32).map(|router| router % 3).collect();
+        let owners = (0..sequence.network.router_count() as u32).map(|router| ShardId(router % 3)).collect();
         let mut driver = ShardDriver::new(create_model(&sequence.policy, &sequence.network), owners, 3);
         for _ in 0..3 {
             driver.assert_convergence(&mut sequence.rng);

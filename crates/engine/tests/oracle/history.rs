@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_engine::{Model, ShardSetup, Simulation, Totals};
+use metaroute_engine::{Model, ShardId, ShardSetup, Simulation, Totals};
 use metaroute_network::Network;
 use metaroute_testing::{VersionChain, compile_policy, for_each_seed};
 use rand::Rng;
@@ -12,7 +12,8 @@ use crate::shard_driver::ShardDriver;
 use crate::{apply_model, assert_stable_state, converge_simulation, create_model, derive_model, list_destinations};
 
 pub(crate) fn compute_encoding_hash(model: &Arc<Model>) -> u64 {
-    ShardSetup::new(model.clone(), &vec![0; model.network().router_count()], 0, None).compute_encoding_hash()
+    ShardSetup::new(model.clone(), &vec![ShardId(0); model.network().router_count()], ShardId(0), None)
+        .compute_encoding_hash()
 }
 
 /// Asserts that each destination with different routes is listed as affected.
@@ -54,7 +55,7 @@ fn each_version_of_a_random_chain_equals_a_fresh_run() {
                 "the layout differs"
             );
             match rng.random_range(0..8) {
-                0 | 1 => driver.restart_worker(rng.random_range(0..3), expected.model().clone()),
+                0 | 1 => driver.restart_worker(ShardId(rng.random_range(0..3)), expected.model().clone()),
                 2 => {
                     driver.abandon_run(rng, 0.6);
                     continue;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_engine::{Selection, Simulation};
+use metaroute_engine::{Selection, ShardId, Simulation};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_testing::{compile_policy, create_rng};
 use rand::seq::SliceRandom;
@@ -25,7 +25,7 @@ impl Scenario {
     fn new(source: &str, links: &str, destinations: &str) -> Self {
         let network = Network::from_csv("name,region\na,x\nb,x\nc,x\nd,x", links, destinations).unwrap();
         let simulation = converge_simulation(&Arc::new(compile_policy(source)), &network);
-        Self { driver: ShardDriver::new(simulation.model().clone(), (0..4).collect(), 4), simulation }
+        Self { driver: ShardDriver::new(simulation.model().clone(), (0..4).map(ShardId).collect(), 4), simulation }
     }
 
     /// The shards learn of the event, but run no round.
@@ -178,7 +178,7 @@ fn neighbors_that_restart_together_or_never_return_do_not_block_convergence() {
     scenario.driver.shards[1] = None;
     scenario.driver.shards[2] = None;
     scenario.assert_next_hops("bcdd");
-    scenario.driver.cuts.extend([[2, 1], [2, 3]]);
+    scenario.driver.cuts.extend([[ShardId(2), ShardId(1)], [ShardId(2), ShardId(3)]]);
     assert_eq!(scenario.driver.assert_convergence(&mut create_rng(0)).routed_count, 3);
 }
 

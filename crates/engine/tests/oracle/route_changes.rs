@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_engine::Simulation;
+use metaroute_engine::{ShardId, Simulation};
 use metaroute_network::{Event, GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_testing::{compile_policy, create_rng};
 
@@ -76,7 +76,8 @@ fn measure_changes_per_route(
     events.iter().for_each(|event| network.apply(event).unwrap());
     let after = apply_network(&before, &network);
     let count_sharded_changes = |&Placement { worker_count, run_length }| {
-        let owners = (0..network.router_count()).map(|router| (router / run_length) as u32 % worker_count).collect();
+        let owners =
+            (0..network.router_count()).map(|router| ShardId((router / run_length) as u32 % worker_count)).collect();
         let (mut driver, rng) = (ShardDriver::new(before.model().clone(), owners, worker_count), &mut create_rng(0));
         driver.cost_factors = vec![cost_factor];
         driver.converge_shards(rng);

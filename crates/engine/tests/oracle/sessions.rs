@@ -3,7 +3,7 @@
 use std::{fmt::Write, sync::Arc};
 
 use itertools::Itertools;
-use metaroute_engine::{LANE_COUNT, Progress, Simulation};
+use metaroute_engine::{LANE_COUNT, Progress, ShardId, Simulation};
 use metaroute_network::Network;
 use metaroute_policy::Policy;
 use metaroute_testing::{TestRng, compile_policy, create_rng, for_each_seed};
@@ -115,7 +115,7 @@ fn shards_use_the_prefilters_of_the_full_graph() {
     for_each_seed(12, |seed| {
         let rng = &mut create_rng(seed);
         let (network, source) = (generate_hierarchy(rng, ROUTER_COUNT), generate_source(rng));
-        let owners = (0..ROUTER_COUNT as u32).map(|router| router % 3).collect();
+        let owners = (0..ROUTER_COUNT as u32).map(|router| ShardId(router % 3)).collect();
         ShardDriver::new(create_model(&complete_policy(&source, rng), &network), owners, 3).assert_convergence(rng);
     });
 }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::{Itertools, iproduct};
 use metaroute_engine::{
-    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, OpenGroup, RepairCosts, Shard, ShardAudit,
-    ShardPlan, ShardRun, ShardSetup, Totals, WorkerIndex, Workload,
+    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, OpenGroup, RepairCosts, Shard, ShardAudit, ShardId,
+    ShardPlan, ShardRun, ShardSetup, Totals, Workload,
 };
 use metaroute_testing::{Oracle, TestRng};
 use rand::Rng;
@@ -17,7 +17,7 @@ pub(crate) struct WorkerState {
     /// The model of the driver when `setup` was created.
     model: Arc<Model>,
     setup: Arc<ShardSetup>,
-    owners: Arc<[WorkerIndex]>,
+    owners: Arc<[ShardId]>,
     stable: Option<Shard>,
     /// Of the runs that were abandoned since `stable`.
     pub(crate) checkpoints: Vec<Checkpoint>,
@@ -25,11 +25,11 @@ pub(crate) struct WorkerState {
 
 pub(crate) struct ShardDriver {
     pub(crate) model: Arc<Model>,
-    pub(crate) owners: Arc<[WorkerIndex]>,
+    pub(crate) owners: Arc<[ShardId]>,
     /// `None` for a worker that has restarted.
     pub(crate) shards: Vec<Option<WorkerState>>,
     /// Pairs of workers that have no connection, in either order.
-    pub(crate) cuts: HashSet<[WorkerIndex; 2]>,
+    pub(crate) cuts: HashSet<[ShardId; 2]>,
     /// The groups and the bytes of messages in the last run.
     pub(crate) group_count: usize,
     pub(crate) byte_count: usize,
@@ -43,7 +43,7 @@ pub(crate) struct ShardDriver {
 }
 
 impl ShardDriver {
-    pub(crate) fn new(model: Arc<Model>, owners: Arc<[WorkerIndex]>, worker_count: u32) -> Self {
+    pub(crate) fn new(model: Arc<Model>, owners: Arc<[ShardId]>, worker_count: u32) -> Self {
         let shards = (0..worker_count).map(|_| None).collect();
         Self {
             model,
@@ -64,28 +64,29 @@ impl ShardDriver {
         let network = self.model.network();
         let get_owner =
             |router| network.get_router_name(router).bytes().map(u32::from).sum::<u32>() % self.shards.len() as u32;
-        self.owners = (0..network.router_count() as u32).map(get_owner).collect();
+        self.owners = (0..network.router_count() as u32).map(get_owner).map(ShardId).collect();
     }
 
-    fn is_connected(&self, left: WorkerIndex, right: WorkerIndex) -> bool {
+    fn is_connected(&self, left: ShardId, right: ShardId) -> bool {
         left == right || !(self.cuts.contains(&[left, right]) || self.cuts.contains(&[right, left]))
     }
 
-    fn list_peers(&self, worker: WorkerIndex) -> Vec<WorkerIndex> {
-        (0..self.shards.len() as WorkerIndex)
+    fn list_peers(&self, worker: ShardId) -> Vec<ShardId> {
+        (0..self.shards.len() as u32)
+            .map(ShardId)
             .filter(|&peer| peer != worker && self.is_connected(worker, peer))
             .collect()
     }
 
-    fn list_component(&self, worker: WorkerIndex) -> Vec<WorkerIndex> {
+    fn list_component(&self, worker: ShardId) -> Vec<ShardId> {
         (0..self.shards.len()).fold(vec![worker], |members, _| {
             let peers = members.iter().flat_map(|&member| self.list_peers(member));
             peers.chain(members.iter().copied()).sorted().dedup().collect()
         })
     }
 
-    pub(crate) fn get_shard(&self, worker: WorkerIndex) -> Option<&Shard> {
-        self.shards[worker as usize].as_ref()?.stable.as_ref()
+    pub(crate) fn get_shard(&self, worker: ShardId) -> Option<&Shard> {
+        self.shards[worker.index()].as_ref()?.stable.as_ref()
     }
 
     /// Returns the encoding hash of each worker that has run since its restart.
@@ -94,18 +95,14 @@ impl ShardDriver {
     }
 
     /// Discards the routes of `worker`, which then runs `model` until [`Self::model`] is replaced.
-    pub(crate) fn restart_worker(&mut self, worker: WorkerIndex, model: Arc<Model>) {
+    pub(crate) fn restart_worker(&mut self, worker: ShardId, model: Arc<Model>) {
         let (setup, owners) = (ShardSetup::new(model, &self.owners, worker, None).into(), self.owners.clone());
-        self.shards[worker as usize] =
+        self.shards[worker.index()] =
             Some(WorkerState { model: self.model.clone(), setup, owners, stable: None, checkpoints: Vec::new() });
     }
 
     /// Returns the plan of `worker`, and its base if that is a stable state with the same sessions.
-    fn plan_run(
-        &mut self,
-        worker: WorkerIndex,
-        missing_sessions: &MissingSessions,
-    ) -> (ShardPlan, Option<CheckpointId>) {
+    fn plan_run(&mut self, worker: ShardId, missing_sessions: &MissingSessions) -> (ShardPlan, Option<CheckpointId>) {
         let (model, owners) = (&self.model, &self.owners);
         let create_setup = |previous: Option<&_>| Arc::new(ShardSetup::new(model.clone(), owners, worker, previous));
         let create_state = || WorkerState {
@@ -115,7 +112,7 @@ impl ShardDriver {
             stable: None,
             checkpoints: Vec::new(),
         };
-        let state = self.shards[worker as usize].get_or_insert_with(create_state);
+        let state = self.shards[worker.index()].get_or_insert_with(create_state);
         if !Arc::ptr_eq(&state.model, model) || state.owners != *owners {
             (state.model, state.setup, state.owners) =
                 (model.clone(), create_setup(Some(&state.setup)), owners.clone());
@@ -129,12 +126,12 @@ impl ShardDriver {
         )
     }
 
-    fn start_runs(&mut self, rng: &mut TestRng, members: &[WorkerIndex]) -> Vec<ShardRun> {
+    fn start_runs(&mut self, rng: &mut TestRng, members: &[ShardId]) -> Vec<ShardRun> {
         self.run_count += 1;
         let id = CheckpointId([self.run_count; 3]);
         let missing_sessions =
             self.cuts.iter().copied().filter(|cut| cut.iter().any(|worker| members.contains(worker))).collect();
-        let get_history = |&worker: &WorkerIndex| match &self.shards[worker as usize] {
+        let get_history = |&worker: &ShardId| match &self.shards[worker.index()] {
             Some(state) => {
                 state.checkpoints.is_empty().then(|| state.stable.as_ref().map(|shard| shard.checkpoint().id()))
             }
@@ -172,9 +169,9 @@ impl ShardDriver {
     fn run_component(
         &mut self,
         rng: &mut TestRng,
-        members: &[WorkerIndex],
+        members: &[ShardId],
         closing_probability: f64,
-    ) -> BTreeMap<WorkerIndex, ShardRun> {
+    ) -> BTreeMap<ShardId, ShardRun> {
         let runs: BTreeMap<_, _> = members.iter().copied().zip(self.start_runs(rng, members)).collect();
         self.group_count = runs[&members[0]].group_count();
         // The second half reuses the memory of the blocks that the first has closed.
@@ -202,10 +199,10 @@ impl ShardDriver {
     fn run_phase(
         &mut self,
         rng: &mut TestRng,
-        runs: &BTreeMap<WorkerIndex, ShardRun>,
-        groups: &mut BTreeMap<(usize, WorkerIndex), OpenGroup>,
+        runs: &BTreeMap<ShardId, ShardRun>,
+        groups: &mut BTreeMap<(usize, ShardId), OpenGroup>,
     ) {
-        let mut inboxes: BTreeMap<_, BTreeMap<WorkerIndex, VecDeque<Bytes>>> =
+        let mut inboxes: BTreeMap<_, BTreeMap<ShardId, VecDeque<Bytes>>> =
             groups.keys().map(|&key| (key, BTreeMap::new())).collect();
         for step_index in 0.. {
             let Some(&(index, worker)) = inboxes.keys().choose(rng) else { break };
@@ -225,17 +222,17 @@ impl ShardDriver {
         }
     }
 
-    fn run_components(&mut self, rng: &mut TestRng, closing_probability: f64) -> Vec<(WorkerIndex, ShardRun)> {
+    fn run_components(&mut self, rng: &mut TestRng, closing_probability: f64) -> Vec<(ShardId, ShardRun)> {
         (self.byte_count, self.restart_count) = (0, 0);
         let components =
-            (0..self.shards.len() as WorkerIndex).map(|worker| self.list_component(worker)).unique().collect_vec();
+            (0..self.shards.len() as u32).map(ShardId).map(|worker| self.list_component(worker)).unique().collect_vec();
         components.iter().flat_map(|members| self.run_component(rng, members, closing_probability)).collect()
     }
 
     /// Starts a run, and abandons it once each shard has closed each group with `closing_probability`.
     pub(crate) fn abandon_run(&mut self, rng: &mut TestRng, closing_probability: f64) {
         for (worker, run) in self.run_components(rng, closing_probability) {
-            run.create_checkpoint().prepend_to(&mut self.shards[worker as usize].as_mut().unwrap().checkpoints);
+            run.create_checkpoint().prepend_to(&mut self.shards[worker.index()].as_mut().unwrap().checkpoints);
         }
     }
 
@@ -243,7 +240,7 @@ impl ShardDriver {
     pub(crate) fn converge_shards(&mut self, rng: &mut TestRng) -> Totals {
         let (mut closing_audit, mut new_audit) = (ShardAudit::default(), ShardAudit::default());
         for (worker, run) in self.run_components(rng, 1.0) {
-            let state = self.shards[worker as usize].as_mut().unwrap();
+            let state = self.shards[worker.index()].as_mut().unwrap();
             let shard = run.finish(state.stable.as_ref());
             closing_audit.merge(shard.closing_audit());
             let verification = shard.scrub_blocks(0);

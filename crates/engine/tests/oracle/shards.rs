@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use metaroute_engine::WorkerIndex;
+use metaroute_engine::ShardId;
 use metaroute_network::{GeneratorOptions, Network, generate_network};
 use metaroute_testing::{
     EditSequence, RandomCase, Schema, TestRng, compile_policy, create_rng, for_each_seed, generate_event,
@@ -13,8 +13,8 @@ use crate::shard_driver::ShardDriver;
 use crate::{RASMARK, converge_simulation, create_model};
 
 /// Some workers may get no router.
-fn generate_placement(case: &mut RandomCase, worker_count: u32) -> Arc<[WorkerIndex]> {
-    (0..case.network.router_count()).map(|_| case.rng.random_range(0..worker_count)).collect()
+fn generate_placement(case: &mut RandomCase, worker_count: u32) -> Arc<[ShardId]> {
+    (0..case.network.router_count()).map(|_| case.rng.random_range(0..worker_count)).map(ShardId).collect()
 }
 
 fn create_driver(case: &mut RandomCase) -> ShardDriver {
@@ -32,8 +32,8 @@ fn inject_fault(case: &mut RandomCase, driver: &mut ShardDriver) {
     let worker_count = driver.shards.len() as u32;
     let [worker, peer] = [(); 2].map(|()| case.rng.random_range(0..worker_count));
     match case.rng.random_range(0..16) {
-        0 | 1 => driver.cuts.extend([[worker, peer]]),
-        2 => driver.cuts.extend((0..worker_count).map(|peer| [worker, peer])),
+        0 | 1 => driver.cuts.extend([[worker, peer].map(ShardId)]),
+        2 => driver.cuts.extend((0..worker_count).map(|peer| [worker, peer].map(ShardId))),
         3 | 4 => driver.cuts.clear(),
         5 => driver.shards[worker as usize] = None,
         6 => driver.owners = generate_placement(case, worker_count),
@@ -91,7 +91,8 @@ fn shards_match_the_oracle_after_faults_during_runs() {
 fn converge_regions(rng: &mut TestRng) -> (ShardDriver, usize) {
     let network = generate_network(GeneratorOptions { destination_count: 300, ..GeneratorOptions::SMALL });
     let network = network.unwrap().files.parse().unwrap();
-    let owners = (0..network.router_count()).map(|router| (12 * router / network.router_count()) as u32).collect();
+    let owners =
+        (0..network.router_count()).map(|router| ShardId((12 * router / network.router_count()) as u32)).collect();
     let mut driver = ShardDriver::new(create_model(&Arc::new(compile_policy(RASMARK)), &network), owners, 12);
     driver.converge_shards(rng);
     let byte_count = driver.byte_count;
@@ -106,8 +107,8 @@ fn the_loss_and_the_return_of_a_shard_cost_a_fraction_of_a_run_from_empty_tables
         let (mut driver, full_byte_count) = converge_regions(rng);
         driver.cost_factors = vec![usize::from(!is_repair_only)];
         let checkpoints: Vec<_> =
-            (0..11).map(|worker| driver.get_shard(worker).unwrap().checkpoint().clone()).collect();
-        driver.cuts.extend((0..11).map(|peer| [11, peer]));
+            (0..11).map(ShardId).map(|worker| driver.get_shard(worker).unwrap().checkpoint().clone()).collect();
+        driver.cuts.extend((0..11).map(|peer| [11, peer].map(ShardId)));
         driver.assert_convergence(rng);
         assert!(driver.byte_count < full_byte_count / 3, "{} of {full_byte_count} bytes", driver.byte_count);
         driver.cuts.clear();
@@ -128,7 +129,7 @@ fn a_restarted_shard_changes_no_route_of_the_others() {
     driver.assert_convergence(rng);
     assert!(driver.byte_count < full_byte_count / 4, "{} of {full_byte_count} bytes", driver.byte_count);
     let count_changes = |worker| driver.get_shard(worker).unwrap().closing_audit().totals.route_change_count;
-    assert_eq!(((0..11).map(count_changes).sum::<u64>(), driver.restart_count), (0, 0));
+    assert_eq!(((0..11).map(ShardId).map(count_changes).sum::<u64>(), driver.restart_count), (0, 0));
 }
 
 #[test]
@@ -163,11 +164,11 @@ fn blocks_with_restarted_and_repaired_lanes_match_the_oracle() {
     let get_owner = |router| {
         if network.get_incoming_arcs(router).len() < 5 && router % 16 < 3 { router % 16 } else { 3 + router % 2 }
     };
-    let owners = (0..network.router_count() as u32).map(get_owner).collect();
+    let owners = (0..network.router_count() as u32).map(get_owner).map(ShardId).collect();
     let mut driver = ShardDriver::new(create_model(&Arc::new(compile_policy(RASMARK)), &network), owners, 5);
     let class_count = driver.converge_shards(rng).class_count as usize;
     for lost in 0..3 {
-        driver.cuts.extend([[lost, 3]]);
+        driver.cuts.extend([[lost, 3].map(ShardId)]);
         driver.abandon_run(rng, 0.0);
         assert!(
             (1..class_count / 2).contains(&driver.restart_count),
@@ -188,12 +189,15 @@ fn blocks_with_restarted_and_repaired_lanes_match_the_oracle() {
 fn interleaved_shards_pass_their_audits_after_the_loss_of_each() {
     let network = generate_network(GeneratorOptions { destination_count: 12_000, ..GeneratorOptions::SMALL });
     let (network, rng) = (network.unwrap().files.parse().unwrap(), &mut create_rng(0));
-    let owners = (0..network.router_count()).map(|_| [0, 0, 0, 0, 0, 1, 1, 1, 2, 3][rng.random_range(0..10)]).collect();
+    let owners = (0..network.router_count())
+        .map(|_| [0, 0, 0, 0, 0, 1, 1, 1, 2, 3][rng.random_range(0..10)])
+        .map(ShardId)
+        .collect();
     let mut driver = ShardDriver::new(create_model(&Arc::new(compile_policy(RASMARK)), &network), owners, 4);
     let digest = driver.converge_shards(rng).digest;
     for (lost, cost_factor) in [(2, 0), (3, 0), (3, 1)] {
         driver.cost_factors = vec![cost_factor];
-        driver.cuts.extend((0..4).map(|peer| [lost, peer]));
+        driver.cuts.extend((0..4).map(|peer| [lost, peer].map(ShardId)));
         assert_eq!(driver.converge_shards(rng).violation_count, 0);
         assert!(driver.group_count > 1);
         driver.cuts.clear();
@@ -205,7 +209,7 @@ fn interleaved_shards_pass_their_audits_after_the_loss_of_each() {
 fn the_closed_groups_of_an_abandoned_run_are_not_converged_again() {
     let rng = &mut create_rng(0);
     let (mut driver, _) = converge_regions(rng);
-    driver.cuts.extend((1..12).map(|peer| [0, peer]));
+    driver.cuts.extend((1..12).map(|peer| [0, peer].map(ShardId)));
     driver.abandon_run(rng, 1.0);
     assert!(driver.byte_count > 0);
     driver.assert_convergence(rng);
@@ -216,7 +220,7 @@ fn the_closed_groups_of_an_abandoned_run_are_not_converged_again() {
 fn a_shard_that_fails_again_during_its_return_costs_no_second_repair() {
     let rng = &mut create_rng(0);
     let (mut driver, _) = converge_regions(rng);
-    driver.cuts.extend((1..12).map(|peer| [0, peer]));
+    driver.cuts.extend((1..12).map(|peer| [0, peer].map(ShardId)));
     driver.converge_shards(rng);
     let cuts = std::mem::take(&mut driver.cuts);
     driver.abandon_run(rng, 0.5);
@@ -236,8 +240,10 @@ fn shards_match_the_oracle_after_edits() {
             if seed % 2 == 0 {
                 driver.place_routers_by_name();
             } else {
-                driver.owners =
-                    (0..edits.network.router_count() as u32).map(|router| router / 2 % worker_count).collect();
+                driver.owners = (0..edits.network.router_count() as u32)
+                    .map(|router| router / 2 % worker_count)
+                    .map(ShardId)
+                    .collect();
             }
             driver.assert_convergence(&mut edits.rng);
             edits.apply_random_change();
@@ -277,10 +283,10 @@ fn shards_match_the_oracle_on_paths_of_several_words() {
     let network = Network::from_csv(&routers, &links, &destinations).unwrap();
     let policy = Arc::new(compile_policy("policy hops = distance(max = 999) { originate 0  extend add 1 }"));
     let rng = &mut create_rng(0);
-    let owners = (0..300).map(|router| if router == 0 { 3 } else { rng.random_range(0..3) }).collect();
+    let owners = (0..300).map(|router| if router == 0 { 3 } else { rng.random_range(0..3) }).map(ShardId).collect();
     let mut driver = ShardDriver::new(create_model(&policy, &network), owners, 4);
     driver.assert_convergence(rng);
-    driver.cuts.extend((0..3).map(|peer| [3, peer]));
+    driver.cuts.extend((0..3).map(|peer| [3, peer].map(ShardId)));
     driver.assert_convergence(rng);
 }
 
@@ -291,7 +297,7 @@ fn interleaved_groups_match_a_simulation() {
         GeneratorOptions { router_count: 2_000, region_count: 12, destination_count: 30_000, demand_count: 0, seed: 1 };
     let mut network = generate_network(options).unwrap().files.parse().unwrap();
     let (policy, rng) = (Arc::new(compile_policy(RASMARK)), &mut create_rng(0));
-    let owners = (0..2_000).map(|router| if router % 10 == 0 { 1 + router / 1_000 } else { 0 }).collect();
+    let owners = (0..2_000).map(|router| if router % 10 == 0 { 1 + router / 1_000 } else { 0 }).map(ShardId).collect();
     let mut driver = ShardDriver::new(create_model(&policy, &network), owners, 3);
     for _ in 0..2 {
         let totals = driver.converge_shards(rng);
@@ -325,7 +331,7 @@ fn size_of_a_group_counts_the_tables_of_sets() {
             let members = tags(router.{column}, rank = count) {{ originate {{}}  extend insert router.{column} }}
             policy fewest = lex(members, distance(max = 99) {{ originate 0  extend add 1 }})"
         ));
-        let mut driver = ShardDriver::new(create_model(&Arc::new(policy), &network), [0; 1200].into(), 1);
+        let mut driver = ShardDriver::new(create_model(&Arc::new(policy), &network), [ShardId(0); 1200].into(), 1);
         driver.converge_shards(&mut create_rng(0));
         driver.group_count
     });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response, Submission, Write};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Base, Blob, Checkout, CheckoutSubmission, RolloutRequest, VerdictState};
+use metaroute_protocol::{Base, Blob, Checkout, CheckoutSubmission, RolloutRequest, VerdictState, WorkerId};
 
 use crate::controllers::{Cluster, Controllers};
 use crate::fixtures::{create_network, load_policy};
@@ -134,7 +134,7 @@ fn an_edit_that_times_out_before_its_merge_is_still_proved() {
 fn every_edit_that_times_out_names_the_unreachable_worker() {
     let mut cluster = start_cluster();
     let committed = cluster.leader.state.get_committed_policy().unwrap();
-    cluster.pause_worker(2);
+    cluster.pause_worker(WorkerId(2));
     cluster.run_seconds(8);
     // `bob` times out while his edit is merged again without that of `ada`, and `eve` before her turn.
     for (name, timeout_seconds, expect_version) in [("ada", 10.0, None), ("bob", 10.1, None), ("eve", 5.0, Some(1))] {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response, Write};
 use metaroute_network::{Event, Network};
-use metaroute_protocol::{InjectRequest, Query, VerdictState};
+use metaroute_protocol::{InjectRequest, Query, VerdictState, WorkerId};
 
 use crate::controllers::Cluster;
 use crate::fixtures::{create_network, load_policy};
@@ -53,7 +53,7 @@ fn reads_and_rollouts_finish_under_50_events_a_second() {
     let end_time = cluster.now + EVENT_INTERVAL * EVENT_COUNT;
     cluster.run_seconds(1);
     for worker in 1..=4 {
-        let report = cluster.read_component(worker, Query::Audit).unwrap();
+        let report = cluster.read_component(WorkerId(worker), Query::Audit).unwrap();
         cluster.intents[&(report.version, report.epoch)].assert_report(&report, &Query::Audit);
         let response = cluster.wait_for_read(Request::Read { query: Query::Audit, timeout: Duration::from_secs(2) });
         assert!(matches!(response, Response::Read(Ok(_))), "{response:?}");

@@ -19,40 +19,40 @@ fn create_ring(router_count: usize) -> Network {
 }
 
 fn count_routers(cluster: &Cluster, worker: WorkerId) -> usize {
-    cluster.leader.get_intent().placement.owners.iter().filter(|&&owner| owner == worker).count()
+    cluster.leader.get_intent().placement.owners.iter().filter(|&&owner| owner == worker.to_shard()).count()
 }
 
 #[test]
 fn a_worker_that_is_marked_as_stopped_while_an_inventory_waits_for_it_gets_no_routers() {
     let mut cluster = Cluster::deploy_first_version(0, &compile_policy(POLICY), &create_ring(12), 3);
-    let expected_count = count_routers(&cluster, 2);
-    cluster.kill_worker(2);
+    let expected_count = count_routers(&cluster, WorkerId(2));
+    cluster.kill_worker(WorkerId(2));
     cluster.run_seconds(8);
     cluster.start_rollout(&compile_policy(POLICY), Some(&create_ring(48)), 60.0);
     cluster.run_seconds(8);
     let (action, timeout) = (WorkerAction::MarkStopped, Default::default());
     cluster.start_admin_write(AdminAction::ChangeWorker(WorkerRequest { id: NodeId::worker(2), action, timeout }));
     cluster.wait_for_clients();
-    assert_eq!((cluster.leader.state.deployed_version, count_routers(&cluster, 2)), (2, expected_count));
+    assert_eq!((cluster.leader.state.deployed_version, count_routers(&cluster, WorkerId(2))), (2, expected_count));
 }
 
 #[test]
 fn a_new_leader_keeps_the_placement_of_a_reserved_version_after_a_stopped_worker_returns() {
     let mut cluster = Cluster::deploy_first_version(0, &compile_policy(POLICY), &create_ring(12), 3);
-    let expected_count = count_routers(&cluster, 3);
-    cluster.kill_worker(3);
+    let expected_count = count_routers(&cluster, WorkerId(3));
+    cluster.kill_worker(WorkerId(3));
     // The cut keeps the rollout in its prepare.
     cluster.partition_nodes(&[1], &[2]);
     cluster.run_seconds(8);
     cluster.start_rollout(&compile_policy(POLICY), Some(&create_ring(48)), 60.0);
     cluster.run_seconds(8);
-    let proposal = cluster.get_disk(1).snapshot.state.proposal.clone().unwrap();
-    cluster.start_worker(3);
+    let proposal = cluster.get_disk(WorkerId(1)).snapshot.state.proposal.clone().unwrap();
+    cluster.start_worker(WorkerId(3));
     cluster.run_seconds(8);
     cluster.depose_leader(Default::default());
     cluster.elect_leader();
     cluster.cuts.clear();
     cluster.check_convergence();
     assert_eq!(cluster.leader.history.verdicts[1].1.state, VerdictState::Deployed);
-    assert_eq!((count_routers(&cluster, 3), cluster.leader.get_active()), (expected_count, &proposal));
+    assert_eq!((count_routers(&cluster, WorkerId(3)), cluster.leader.get_active()), (expected_count, &proposal));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metaroute_analysis::Overrides;
 use metaroute_controller::leader::{Request, Response};
-use metaroute_protocol::JobPriority;
+use metaroute_protocol::{JobPriority, WorkerId};
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};
@@ -25,7 +25,7 @@ fn start_dry_run(cluster: &mut Cluster, author: &'static str, slow_workers: &'st
         let Ok(Response::Intent(intent, _)) = response else { panic!("expected the intent: {response:?}") };
         let overrides = Overrides::from_allow_loss(!slow_workers.is_empty());
         let plan = intent.plan_dry_run(intent.policy.clone(), Default::default(), Default::default(), &overrides, None);
-        cluster.long_jobs.extend(slow_workers.iter().map(|&worker| (worker, plan.encoded_job.clone())));
+        cluster.long_jobs.extend(slow_workers.iter().map(|&worker| (WorkerId(worker), plan.encoded_job.clone())));
         let request = Request::RunJob { author: author.to_owned(), plan: plan.into() };
         cluster.start_client(move || request.clone(), |_, response| _ = response.unwrap());
     };
@@ -46,7 +46,7 @@ fn a_small_verdict_overtakes_long_ones() {
 fn jobs_stop_with_their_clients_even_if_the_cancellation_is_lost() {
     let mut cluster = start_busy_cluster(1);
     assert_eq!(cluster.count_running_tasks(), 4);
-    cluster.partition_nodes(Controllers::CONTROLLERS, &[2]);
+    cluster.partition_nodes(Controllers::CONTROLLER_NUMBERS, &[2]);
     cluster.cancel_requests();
     cluster.run_for(Duration::from_millis(10));
     assert_eq!(cluster.count_running_tasks(), 1);
@@ -58,7 +58,7 @@ fn jobs_stop_with_their_clients_even_if_the_cancellation_is_lost() {
 #[test]
 fn a_silence_of_all_workers_restarts_no_job() {
     let mut cluster = start_busy_cluster(1);
-    cluster.partition_nodes(Controllers::CONTROLLERS, &[1, 2, 3, 4]);
+    cluster.partition_nodes(Controllers::CONTROLLER_NUMBERS, &[1, 2, 3, 4]);
     cluster.run_seconds(10);
     cluster.cuts.clear();
     cluster.run_seconds(5);

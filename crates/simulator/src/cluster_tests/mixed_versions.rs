@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use metaroute_network::Network;
 use metaroute_policy::Policy;
+use metaroute_protocol::WorkerId;
 use metaroute_testing::compile_policy;
 
 use crate::cluster::ControlModel;
@@ -37,11 +38,11 @@ fn crash_during_rollouts(router_count: u32, links: &str, max_hop_count: u32) {
             if crashed_node == 0 {
                 cluster.depose_leader(Duration::ZERO);
             } else {
-                cluster.partition_nodes(&[crashed_node], Controllers::CONTROLLERS);
-                cluster.start_worker(crashed_node);
+                cluster.partition_nodes(&[crashed_node], Controllers::CONTROLLER_NUMBERS);
+                cluster.start_worker(WorkerId(crashed_node));
             }
             cluster.run_seconds(5);
-            let report = cluster.read_component(1, metaroute_protocol::Query::Audit).unwrap();
+            let report = cluster.read_component(WorkerId(1), metaroute_protocol::Query::Audit).unwrap();
             assert_eq!(report.connectivity.members.len(), router_count as usize);
             metaroute_testing::Oracle::solve(&[&old, &new][report.version as usize - 1].program, &network)
                 .assert_totals(&report.audit.to_totals());

@@ -30,9 +30,9 @@ impl Scenario {
         let worker_count = case.rng.random_range(1..=5) + standby_count;
         let mut cluster =
             Cluster::deploy_with_standbys(seed, &case.policy, &case.network, (worker_count, standby_count));
-        cluster.start_worker(worker_count + 1);
-        let old_disk = cluster.get_disk(1).clone();
-        Self { cluster, case, workers: (1..=worker_count + 1).collect(), old_disk }
+        cluster.start_worker(WorkerId(worker_count + 1));
+        let old_disk = cluster.get_disk(WorkerId(1)).clone();
+        Self { cluster, case, workers: (1..=worker_count + 1).map(WorkerId).collect(), old_disk }
     }
 
     fn draw_worker(&mut self) -> WorkerId {
@@ -72,13 +72,14 @@ impl Scenario {
         if !matches!(action, WorkerAction::Add { .. }) {
             self.cluster.leader.history.exempt_workers.insert(worker);
         }
-        let request = WorkerRequest { id: NodeId::worker(worker), action, timeout: 2.0.try_into().unwrap() };
+        let request = WorkerRequest { id: NodeId::from(worker), action, timeout: 2.0.try_into().unwrap() };
         self.cluster.start_admin_write(AdminAction::ChangeWorker(request));
     }
 
     fn inject_fault(&mut self) {
         let (worker, Self { cluster, case, workers, old_disk }) = (self.draw_worker(), &mut *self);
-        let mut nodes = [workers, Controllers::CONTROLLERS].concat();
+        let mut nodes =
+            Vec::from_iter(workers.iter().map(|id| id.0).chain(Controllers::CONTROLLER_NUMBERS.iter().copied()));
         nodes.shuffle(&mut cluster.rng);
         match cluster.rng.random_range(0..19) {
             0 | 1 => cluster.kill_worker(worker),
@@ -111,8 +112,8 @@ impl Scenario {
                     cluster.start_rollout(&case.policy, None, 5.0);
                     cluster.run_seconds(1);
                 }
-                nodes.retain(|&node| node != worker);
-                cluster.partition_nodes(&[worker], &nodes);
+                nodes.retain(|&node| node != worker.0);
+                cluster.partition_nodes(&[worker.0], &nodes);
                 cluster.start_worker(worker);
                 cluster.run_for(FAILURE_TIMEOUT);
             }

@@ -6,7 +6,7 @@ use metaroute_api::to_audit_report;
 use metaroute_controller::leader::{AdminAction, Request, Response};
 use metaroute_network::Event;
 use metaroute_protocol::{
-    AuditReport, ConvergenceCause, Query, RETURN_TIMEOUT, Status, VerdictState, WorkerAction, WorkerRequest,
+    AuditReport, ConvergenceCause, Query, RETURN_TIMEOUT, Status, VerdictState, WorkerAction, WorkerId, WorkerRequest,
 };
 use metaroute_transport::NodeId;
 
@@ -40,7 +40,7 @@ fn list_samples(cluster: &mut Cluster) -> Vec<(ConvergenceCause, u64)> {
 fn audit_and_status_name_dead_workers_and_partitions() {
     let mut cluster = start_cluster();
     assert!(run_audit(&mut cluster).is_complete && fetch_status(&mut cluster).converged);
-    cluster.kill_worker(4);
+    cluster.kill_worker(WorkerId(4));
     cluster.partition_nodes(&[1], &[2, 3]);
     cluster.run_seconds(8);
     let (audit, status) = (run_audit(&mut cluster), fetch_status(&mut cluster));
@@ -58,7 +58,7 @@ fn audit_and_status_name_dead_workers_and_partitions() {
 #[test]
 fn a_read_does_not_wait_when_every_worker_is_dead() {
     let mut cluster = start_cluster();
-    (1..=4).for_each(|worker| cluster.kill_worker(worker));
+    (1..=4).map(WorkerId).for_each(|worker| cluster.kill_worker(worker));
     let (start_time, audit) = (cluster.now, run_audit(&mut cluster));
     assert!(cluster.now < start_time + Duration::from_secs(6));
     assert_eq!((audit.phase.converged, audit.is_complete, audit.outage.routers.len()), (false, false, 80));
@@ -75,7 +75,7 @@ fn a_read_does_not_wait_when_every_worker_is_dead() {
 #[test]
 fn a_leader_that_is_cut_off_from_all_workers_reports_no_route_counts() {
     let mut cluster = start_cluster();
-    cluster.partition_nodes(&[1, 2, 3, 4], Controllers::CONTROLLERS);
+    cluster.partition_nodes(&[1, 2, 3, 4], Controllers::CONTROLLER_NUMBERS);
     cluster.run_seconds(8);
     let status = fetch_status(&mut cluster);
     assert_eq!((status.routed_count, status.prohibited_count, status.outage.workers.len()), (None, None, 4));
@@ -94,20 +94,20 @@ fn each_convergence_has_one_sample_with_its_cause() {
         (run_audit(&mut cluster).phase.routed_count, cluster.leader.get_intent().network.get_prefix(0));
     cluster.start_injection(false, vec![Event::Withdraw { prefix, router: None }]);
     assert_eq!(list_samples(&mut cluster), [(Events, routed_count - run_audit(&mut cluster).phase.routed_count)]);
-    cluster.kill_worker(2);
+    cluster.kill_worker(WorkerId(2));
     cluster.run_seconds(8);
-    cluster.start_worker(2);
+    cluster.start_worker(WorkerId(2));
     assert!(matches!(list_samples(&mut cluster)[..], [(Events, _), (Failure, 1..), (Recovery, 1..)]));
 }
 
 #[test]
 fn a_stopped_worker_that_reaches_only_its_peers_hosts_routes_and_delays_no_rollout() {
     let mut cluster = start_cluster();
-    cluster.kill_worker(1);
+    cluster.kill_worker(WorkerId(1));
     cluster.run_seconds(8);
-    assert!(cluster.leader.state.workers[&1].is_stopped);
-    cluster.partition_nodes(&[1], Controllers::CONTROLLERS);
-    cluster.start_worker(1);
+    assert!(cluster.leader.state.workers[&WorkerId(1)].is_stopped);
+    cluster.partition_nodes(&[1], Controllers::CONTROLLER_NUMBERS);
+    cluster.start_worker(WorkerId(1));
     cluster.check_convergence();
     cluster.start_rollout(&load_policy("delay-first"), None, 3.0);
     cluster.check_convergence();
@@ -118,12 +118,12 @@ fn a_stopped_worker_that_reaches_only_its_peers_hosts_routes_and_delays_no_rollo
 #[test]
 fn only_an_audit_waits_for_the_convergence_with_a_returning_worker() {
     let mut cluster = start_cluster();
-    cluster.kill_worker(1);
+    cluster.kill_worker(WorkerId(1));
     cluster.run_seconds(8);
     let expected = run_audit(&mut cluster).phase.routed_count;
     // The convergence then takes about 9 s, so it outlasts `RETURN_TIMEOUT`.
     cluster.get_uplink(1).bytes_per_second = Some(1_500.0);
-    cluster.start_worker(1);
+    cluster.start_worker(WorkerId(1));
     cluster.run_seconds(2);
     let start_time = cluster.now;
     let response = cluster.wait_for_read(Request::Read { query: Query::Totals, timeout: Duration::from_secs(60) });
@@ -131,6 +131,6 @@ fn only_an_audit_waits_for_the_convergence_with_a_returning_worker() {
     let Response::Read(Ok(state)) = response else { panic!("expected a report: {response:?}") };
     assert_eq!(state.local.report.audit.totals.routed_count, expected);
     assert_eq!(state.local.describe_outage().workers, [NodeId::worker(1)]);
-    assert!(!cluster.get_status(1).is_recovering && !fetch_status(&mut cluster).is_quiescent);
+    assert!(!cluster.get_status(WorkerId(1)).is_recovering && !fetch_status(&mut cluster).is_quiescent);
     assert!(run_audit(&mut cluster).is_complete);
 }

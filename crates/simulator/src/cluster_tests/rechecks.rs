@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response};
 use metaroute_network::Event;
-use metaroute_protocol::{Verdict, VerdictState};
+use metaroute_protocol::{Verdict, VerdictState, WorkerId};
 
 use crate::controllers::Cluster;
 use crate::fixtures::{create_network, load_policy};
@@ -67,13 +67,13 @@ fn a_new_leader_holds_rollouts_for_an_unresolved_mismatch_only() {
     };
     // The next rebuild corrects the routes, but no recheck can confirm that while a worker is stopped.
     cluster.routing_ignores_events = false;
-    cluster.kill_worker(1);
+    cluster.kill_worker(WorkerId(1));
     replace_leader(&mut cluster);
     assert_eq!(cluster.find_mismatch(), mismatch);
     let reason = cluster.roll_out_policy().reason.unwrap();
     assert!(reason.contains(&mismatch.unwrap()), "{reason}");
 
-    cluster.start_worker(1);
+    cluster.start_worker(WorkerId(1));
     cluster.run_seconds(30);
     replace_leader(&mut cluster);
     assert_eq!(cluster.find_mismatch(), None);

@@ -20,8 +20,8 @@ fn start_cluster() -> Cluster {
     cluster
 }
 
-fn list_hosts(cluster: &Cluster) -> Vec<WorkerId> {
-    cluster.leader.state.fleet.hosts.values().map(|host| host.worker).collect()
+fn list_hosts(cluster: &Cluster) -> Vec<u32> {
+    cluster.leader.state.fleet.hosts.values().map(|host| host.worker.0).collect()
 }
 
 fn get_fleet_status(cluster: &mut Cluster) -> FleetStatus {
@@ -29,9 +29,9 @@ fn get_fleet_status(cluster: &mut Cluster) -> FleetStatus {
     status.fleet.unwrap()
 }
 
-fn isolate_workers(cluster: &mut Cluster, workers: &[WorkerId]) {
+fn isolate_workers(cluster: &mut Cluster, workers: &[u32]) {
     let others = Vec::from_iter((1..=7).filter(|id| !workers.contains(id)));
-    cluster.partition_nodes(workers, &[&others, Controllers::CONTROLLERS].concat());
+    cluster.partition_nodes(workers, &[&others, Controllers::CONTROLLER_NUMBERS].concat());
 }
 
 /// Returns how long the rollout took.
@@ -47,8 +47,8 @@ fn deploy_next_version(cluster: &mut Cluster) -> Duration {
 #[test]
 fn a_silent_or_failing_standby_delays_no_rollout() {
     let mut cluster = start_cluster();
-    cluster.pause_worker(6);
-    cluster.get_disk(7).is_full = true;
+    cluster.pause_worker(WorkerId(6));
+    cluster.get_disk(WorkerId(7)).is_full = true;
     cluster.run_seconds(6);
     assert!(deploy_next_version(&mut cluster) < Duration::from_secs(2));
     let fleet = get_fleet_status(&mut cluster);
@@ -61,12 +61,12 @@ fn a_silent_or_failing_standby_delays_no_rollout() {
 fn a_dead_host_is_replaced_after_the_timeout_and_its_queued_dry_run_is_kept() {
     let mut cluster = start_cluster();
     let before = cluster.leader.get_active().clone();
-    cluster.kill_worker(2);
+    cluster.kill_worker(WorkerId(2));
     cluster.run_seconds(6);
     cluster.start_rollout(&load_policy("delay-first"), None, 60.0);
     cluster.run_seconds(12);
     assert_eq!(list_hosts(&cluster), [1, 2, 3, 4, 5]);
-    assert!(cluster.get_status(6).active.is_some(), "the successor has not built its table");
+    assert!(cluster.get_status(WorkerId(6)).active.is_some(), "the successor has not built its table");
     let blocker = get_fleet_status(&mut cluster).rollout_blocker;
     assert_eq!(blocker.as_deref(), Some("cannot reach worker-2: a standby is taking over"));
 
@@ -89,12 +89,12 @@ fn a_replaced_host_that_returns_during_a_rollout_confirms_nothing_and_stands_by(
         let mut cluster = start_cluster();
         isolate_workers(&mut cluster, &[2]);
         if is_suspended {
-            cluster.pause_worker(2);
+            cluster.pause_worker(WorkerId(2));
         }
         deploy_next_version(&mut cluster);
-        cluster.resume_worker(2);
+        cluster.resume_worker(WorkerId(2));
         cluster.run_seconds(9);
-        let report = cluster.read_component(2, Query::Audit).unwrap();
+        let report = cluster.read_component(WorkerId(2), Query::Audit).unwrap();
         assert_eq!((report.version, report.is_version_unconfirmed), (1, true));
 
         cluster.start_rollout(&load_policy("rasmark"), None, 5.0);
@@ -105,7 +105,7 @@ fn a_replaced_host_that_returns_during_a_rollout_confirms_nothing_and_stands_by(
         cluster.wait_for_clients();
         cluster.run_seconds(2);
         assert_eq!((list_hosts(&cluster), cluster.leader.state.deployed_version), (vec![1, 6, 3, 4, 5], 3));
-        assert_eq!(cluster.read_component(2, Query::Audit), Err(ReadError::NotMember(2)));
+        assert_eq!(cluster.read_component(WorkerId(2), Query::Audit), Err(ReadError::NotMember(WorkerId(2))));
         assert_eq!(get_fleet_status(&mut cluster).available_standby_count, 1 + usize::from(reaches_controllers));
         cluster.assert_converged();
     }
@@ -116,20 +116,20 @@ fn a_host_that_returns_before_the_move_keeps_its_shard() {
     let mut cluster = start_cluster();
     isolate_workers(&mut cluster, &[2]);
     cluster.run_seconds(17);
-    assert!(!cluster.get_status(2).is_version_confirmed);
+    assert!(!cluster.get_status(WorkerId(2)).is_version_confirmed);
     cluster.cuts.clear();
     cluster.run_seconds(30);
     assert_eq!(list_hosts(&cluster), [1, 2, 3, 4, 5]);
-    assert!(cluster.get_status(2).is_version_confirmed && cluster.get_status(6).active.is_none());
+    assert!(cluster.get_status(WorkerId(2)).is_version_confirmed && cluster.get_status(WorkerId(6)).active.is_none());
 }
 
 #[test]
 fn a_host_that_its_peers_hear_is_not_replaced_and_has_their_lease() {
     let mut cluster = start_cluster();
-    cluster.partition_nodes(&[2], Controllers::CONTROLLERS);
+    cluster.partition_nodes(&[2], Controllers::CONTROLLER_NUMBERS);
     for _ in 0..600 {
         cluster.run_for(Duration::from_millis(100));
-        assert!(cluster.get_status(2).is_version_confirmed);
+        assert!(cluster.get_status(WorkerId(2)).is_version_confirmed);
     }
     assert_eq!(list_hosts(&cluster), [1, 2, 3, 4, 5]);
 }
@@ -153,9 +153,9 @@ fn a_partition_moves_nothing_even_while_it_heals() {
 #[test]
 fn a_new_leader_waits_for_a_whole_lease_and_a_dead_successor_is_replaced() {
     let mut cluster = start_cluster();
-    cluster.kill_worker(2);
+    cluster.kill_worker(WorkerId(2));
     cluster.run_seconds(15);
-    cluster.kill_worker(6);
+    cluster.kill_worker(WorkerId(6));
     cluster.depose_leader(Duration::from_secs(10));
     cluster.elect_leader();
     cluster.run_seconds(19);
@@ -170,7 +170,7 @@ fn a_host_that_keeps_restarting_is_replaced_unless_most_hosts_do() {
     for (workers, expected) in [(&[2][..], [1, 6, 3, 4, 5]), (&[2, 3, 4], [1, 2, 3, 4, 5])] {
         let mut cluster = start_cluster();
         for _ in 0..10 {
-            workers.iter().for_each(|&id| cluster.start_worker(id));
+            workers.iter().for_each(|&id| cluster.start_worker(WorkerId(id)));
             cluster.run_seconds(20);
         }
         assert_eq!(list_hosts(&cluster), expected);
@@ -181,10 +181,10 @@ fn a_host_that_keeps_restarting_is_replaced_unless_most_hosts_do() {
 #[test]
 fn slow_hosts_are_replaced_one_at_a_time_by_warm_standbys_and_never_in_a_cycle() {
     let mut cluster = start_cluster();
-    cluster.core_percents.extend([(2, 15), (3, 15)]);
+    cluster.core_percents.extend([(WorkerId(2), 15), (WorkerId(3), 15)]);
     cluster.run_seconds(14);
     assert_eq!(list_hosts(&cluster), [1, 2, 3, 4, 5]);
-    assert!(cluster.get_status(6).active.is_some() && cluster.get_status(7).active.is_none());
+    assert!(cluster.get_status(WorkerId(6)).active.is_some() && cluster.get_status(WorkerId(7)).active.is_none());
     cluster.assert_converged();
     cluster.run_seconds(50);
     assert_eq!(list_hosts(&cluster), [1, 6, 3, 4, 5]);
@@ -192,7 +192,7 @@ fn slow_hosts_are_replaced_one_at_a_time_by_warm_standbys_and_never_in_a_cycle()
     assert_eq!(list_hosts(&cluster), [1, 6, 7, 4, 5]);
 
     // The fault follows a shard. Only replaced workers stand by.
-    cluster.core_percents = [(6, 15)].into();
+    cluster.core_percents = [(WorkerId(6), 15)].into();
     cluster.run_seconds(300);
     assert_eq!(list_hosts(&cluster), [1, 6, 7, 4, 5]);
     assert_eq!(get_fleet_status(&mut cluster).faulty_workers[0].fault, WorkerFault::Slow);
@@ -202,7 +202,7 @@ fn slow_hosts_are_replaced_one_at_a_time_by_warm_standbys_and_never_in_a_cycle()
 #[test]
 fn an_overload_of_all_hosts_moves_nothing() {
     let mut cluster = start_cluster();
-    cluster.core_percents.extend((1..=5).map(|id| (id, 5 + id as u8)));
+    cluster.core_percents.extend((1..=5).map(|id| (WorkerId(id), 5 + id as u8)));
     cluster.run_seconds(120);
     assert_eq!(list_hosts(&cluster), [1, 2, 3, 4, 5]);
 }
@@ -210,9 +210,9 @@ fn an_overload_of_all_hosts_moves_nothing() {
 #[test]
 fn a_rolling_restart_refuses_no_change_and_moves_nothing() {
     let mut cluster = start_cluster();
-    for id in 1..=7 {
+    for id in (1..=7).map(WorkerId) {
         cluster.kill_worker(id);
-        cluster.start_rollout(&load_policy(["delay-first", "rasmark"][id as usize % 2]), None, 10.0);
+        cluster.start_rollout(&load_policy(["delay-first", "rasmark"][id.index() % 2]), None, 10.0);
         cluster.run_seconds(2);
         cluster.start_worker(id);
         cluster.run_for(Duration::from_millis(20));
@@ -224,7 +224,7 @@ fn a_rolling_restart_refuses_no_change_and_moves_nothing() {
 #[test]
 fn restarts_that_follow_each_convergence_starve_no_rollout() {
     // The leader learns of the end of worker 1 from its lock file, and of that of worker 2 only from the next process.
-    for id in [1, 2] {
+    for id in [1, 2].map(WorkerId) {
         let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &create_network(80, 60), 3);
         let channels = (1..=3).flat_map(|sender| (1..=3).map(move |receiver| (sender, receiver)));
         let peer_channels = channels.filter(|(sender, receiver)| sender != receiver);
@@ -246,7 +246,7 @@ fn restarts_that_follow_each_convergence_starve_no_rollout() {
 #[test]
 fn a_host_with_a_full_disk_is_replaced() {
     let mut cluster = start_cluster();
-    cluster.get_disk(2).is_full = true;
+    cluster.get_disk(WorkerId(2)).is_full = true;
     deploy_next_version(&mut cluster);
     assert_eq!(get_fleet_status(&mut cluster).replacements[0].fault, WorkerFault::Failing);
     assert_eq!(list_hosts(&cluster), [1, 6, 3, 4, 5]);
@@ -256,7 +256,7 @@ fn a_host_with_a_full_disk_is_replaced() {
 fn an_eviction_moves_the_shard_to_a_standby_and_an_added_worker_takes_its_place() {
     let mut cluster = start_cluster();
     let placement = cluster.leader.get_active().placement;
-    cluster.start_worker(8);
+    cluster.start_worker(WorkerId(8));
     for (id, action) in [
         (2, WorkerAction::Evict),
         (8, WorkerAction::Add { address: "8".to_owned(), api_address: String::new(), is_standby: false }),
@@ -274,7 +274,7 @@ fn an_eviction_moves_the_shard_to_a_standby_and_an_added_worker_takes_its_place(
 #[test]
 fn the_first_rollout_places_no_router_on_a_dead_worker() {
     let mut cluster = Cluster::start(0, Controllers::new(4, 1), 4);
-    cluster.kill_worker(2);
+    cluster.kill_worker(WorkerId(2));
     cluster.elect_leader();
     cluster.run_seconds(2);
     cluster.start_rollout(&load_policy("rasmark"), Some(&create_network(80, 60)), 10.0);

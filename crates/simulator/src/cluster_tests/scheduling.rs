@@ -72,7 +72,7 @@ fn count_sent_slices(cluster: &Cluster) -> Vec<(WorkerId, usize)> {
 #[test]
 fn each_worker_runs_the_same_interleaved_slices_under_any_leader() {
     let mut cluster = start_idle_cluster();
-    let expected = BTreeMap::from_iter((1..=4).map(|worker| (worker, (worker - 1..32).step_by(4).collect())));
+    let expected = BTreeMap::from_iter((1..=4).map(|worker| (WorkerId(worker), (worker - 1..32).step_by(4).collect())));
     for count in [1, 10] {
         assert_eq!(run_dry_runs(&mut cluster, count).repeated_count, 0);
         assert_eq!(list_sent_slices(&cluster, JobPriority::Verdict), expected);
@@ -87,43 +87,46 @@ fn the_slices_of_a_lost_worker_go_to_all_that_cache_them() {
     for fail_worker in [Cluster::pause_worker, Cluster::kill_worker] {
         let mut cluster = start_cluster(8);
         let cached = list_sent_slices(&cluster, JobPriority::Background);
-        fail_worker(&mut cluster, 2);
+        fail_worker(&mut cluster, WorkerId(2));
         // Without the fault, the burst takes 2 s.
         assert!(run_dry_runs(&mut cluster, 20).all_seconds < 3.0);
         let sent = list_sent_slices(&cluster, JobPriority::Verdict);
         assert!(sent.iter().all(|(worker, slices)| slices.is_subset(&cached[worker])), "{sent:?}");
-        assert!(sent.iter().all(|(&worker, slices)| worker == 2 || (9..=10).contains(&slices.len())), "{sent:?}");
+        assert!(
+            sent.iter().all(|(&worker, slices)| worker == WorkerId(2) || (9..=10).contains(&slices.len())),
+            "{sent:?}"
+        );
     }
 }
 
 #[test]
 fn a_very_slow_worker_delays_no_burst_and_gets_no_slices_for_two_minutes() {
     let mut cluster = start_cluster(8);
-    cluster.slowdowns.insert(3, 6.0);
+    cluster.slowdowns.insert(WorkerId(3), 6.0);
     // That worker alone would need 12 s.
     assert!(run_dry_runs(&mut cluster, 20).all_seconds < 3.0);
     assert!(run_dry_runs(&mut cluster, 1).all_seconds < 0.13);
-    assert!(count_sent_slices(&cluster).iter().all(|&(worker, _)| worker != 3));
+    assert!(count_sent_slices(&cluster).iter().all(|&(worker, _)| worker != WorkerId(3)));
     cluster.slowdowns.clear();
     cluster.run_seconds(125);
     run_dry_runs(&mut cluster, 1);
-    assert!(count_sent_slices(&cluster).contains(&(3, 8)));
+    assert!(count_sent_slices(&cluster).contains(&(WorkerId(3), 8)));
 }
 
 #[test]
 fn a_slower_worker_gets_fewer_slices() {
     let mut cluster = start_cluster(8);
-    cluster.slowdowns.insert(3, 1.7);
+    cluster.slowdowns.insert(WorkerId(3), 1.7);
     let [first, .., last] = [(); 7].map(|()| run_dry_runs(&mut cluster, 1));
     assert_eq!(first.last_worker, "worker-3");
     assert!(first.half_seconds < 0.11 && first.all_seconds > 0.16 && last.all_seconds < 0.13, "{first:?} {last:?}");
-    assert!(count_sent_slices(&cluster).contains(&(3, 5)), "{:?}", count_sent_slices(&cluster));
+    assert!(count_sent_slices(&cluster).contains(&(WorkerId(3), 5)), "{:?}", count_sent_slices(&cluster));
 }
 
 #[test]
 fn an_optional_repetition_delays_no_other_verdict() {
     let mut cluster = start_idle_cluster();
-    cluster.stalled_workers.insert(2);
+    cluster.stalled_workers.insert(WorkerId(2));
     cluster.slice_milliseconds = 500;
     let Response::Intent(intent, _) = fetch_intent(&mut cluster) else { panic!("expected the intent") };
     let plan =
@@ -139,21 +142,21 @@ fn an_optional_repetition_delays_no_other_verdict() {
 #[test]
 fn a_restarted_worker_gets_no_slices_until_it_has_converged_its_bases() {
     let mut cluster = start_idle_cluster();
-    cluster.slowdowns.insert(2, 50.0);
-    cluster.start_worker(2);
+    cluster.slowdowns.insert(WorkerId(2), 50.0);
+    cluster.start_worker(WorkerId(2));
     cluster.run_seconds(3);
     run_dry_runs(&mut cluster, 1);
-    assert!(count_sent_slices(&cluster).iter().all(|&(worker, _)| worker != 2));
+    assert!(count_sent_slices(&cluster).iter().all(|&(worker, _)| worker != WorkerId(2)));
     cluster.slowdowns.clear();
     cluster.run_seconds(10);
     run_dry_runs(&mut cluster, 1);
-    assert!(count_sent_slices(&cluster).contains(&(2, 8)));
+    assert!(count_sent_slices(&cluster).contains(&(WorkerId(2), 8)));
 }
 
 #[test]
 fn a_verdict_survives_a_stalled_worker_whose_substitute_stalls_too() {
     let mut cluster = start_idle_cluster();
-    cluster.stalled_workers.extend([2, 3]);
+    cluster.stalled_workers.extend([2, 3].map(WorkerId));
     assert!(run_dry_runs(&mut cluster, 1).all_seconds < 5.0);
 }
 
@@ -172,7 +175,7 @@ fn several_owners_of_a_share_divide_a_burst_and_a_wide_edit() {
 fn rechecks_follow_each_other_until_they_have_covered_every_route() {
     let mut cluster = start_idle_cluster();
     cluster.run_seconds(20 * 60);
-    let jobs = cluster.leader.sent_jobs.iter().filter(|(worker, request)| *worker == 1 && request.is_idle);
+    let jobs = cluster.leader.sent_jobs.iter().filter(|(worker, request)| *worker == WorkerId(1) && request.is_idle);
     let rechecks = jobs.filter(|(_, request)| request.retention != Retention::Exclusive);
     assert_eq!(rechecks.count(), RECHECK_PART_COUNT as usize);
 }
@@ -181,7 +184,7 @@ fn rechecks_follow_each_other_until_they_have_covered_every_route() {
 fn background_jobs_wait_a_minute_for_a_queued_rollout() {
     let mut cluster = start_idle_cluster();
     // The rollout waits for the paused worker, and a new leader has every base to recheck.
-    cluster.pause_worker(2);
+    cluster.pause_worker(WorkerId(2));
     cluster.start_rollout(&load_policy("delay-first"), None, 300.0);
     cluster.run_seconds(1);
     cluster.depose_leader(Duration::ZERO);
@@ -202,7 +205,8 @@ fn status_shows_a_failed_recheck() {
     cluster.elect_leader();
     let find_recheck = |cluster: &Cluster| {
         let jobs = cluster.leader.sent_jobs.iter();
-        let mut jobs = jobs.filter(|(worker, request)| (*worker, request.priority) == (1, JobPriority::Background));
+        let mut jobs =
+            jobs.filter(|(worker, request)| (*worker, request.priority) == (WorkerId(1), JobPriority::Background));
         jobs.nth(2).map(|(_, request)| request.id)
     };
     for _ in 0..500 {
@@ -212,7 +216,7 @@ fn status_shows_a_failed_recheck() {
     }
     let result = Err(JobError::Mismatch("a route differs".to_owned()));
     let message = WorkerMessage::JobResult { id: find_recheck(&cluster).unwrap(), result };
-    cluster.drive_leader(cluster.leader.term, Some(Input::Worker(1, message)));
+    cluster.drive_leader(cluster.leader.term, Some(Input::Worker(WorkerId(1), message)));
     cluster.start_client(
         || Request::GetStatus,
         |_, response| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use metaroute_policy::{Policy, Sources, compile};
-use metaroute_protocol::{JobPriority, VerdictState};
+use metaroute_protocol::{JobPriority, VerdictState, WorkerId};
 use rand::Rng;
 
 use crate::cluster::ControlModel;
@@ -16,7 +16,7 @@ const POLICY_LENGTH: usize = 6_000_000;
 /// Starts the first rollout. Each node needs 6 s to send one copy of the policy, which exceeds every failure timeout.
 fn start_first_rollout(seed: u64) -> Cluster {
     let mut cluster = Cluster::start(seed, Controllers::new(WORKER_COUNT, 0), WORKER_COUNT);
-    for node in (1..=WORKER_COUNT).chain(Controllers::CONTROLLERS.iter().copied()) {
+    for node in (1..=WORKER_COUNT).chain(Controllers::CONTROLLER_NUMBERS.iter().copied()) {
         cluster.get_uplink(node).bytes_per_second = Some(1e6);
     }
     cluster.elect_leader();
@@ -40,7 +40,7 @@ fn finish_rollout(cluster: &mut Cluster) -> f64 {
     let verdict = &cluster.leader.history.verdicts.last().unwrap().1;
     assert_eq!(verdict.state, VerdictState::Deployed, "{:?}", verdict.reason);
     let take_count = |&controller| std::mem::take(&mut cluster.get_uplink(controller).sent_byte_count);
-    Controllers::CONTROLLERS.iter().map(take_count).sum::<u64>() as f64 / POLICY_LENGTH as f64
+    Controllers::CONTROLLER_NUMBERS.iter().map(take_count).sum::<u64>() as f64 / POLICY_LENGTH as f64
 }
 
 #[test]
@@ -79,9 +79,9 @@ fn a_transfer_continues_at_a_new_leader() {
 fn only_the_children_of_a_paused_root_ask_the_leader() {
     let mut cluster = start_first_rollout(0);
     cluster.run_seconds(2);
-    cluster.pause_worker(1);
+    cluster.pause_worker(WorkerId(1));
     cluster.run_seconds(20);
-    cluster.resume_worker(1);
+    cluster.resume_worker(WorkerId(1));
     let copy_count = finish_rollout(&mut cluster);
     assert!(copy_count < 3.1, "{copy_count} copies");
 }
@@ -94,7 +94,7 @@ fn transfers_survive_lost_messages_and_restarts_of_relays() {
         for _ in 0..4 {
             cluster.run_seconds(3);
             let worker = cluster.rng.random_range(1..=WORKER_COUNT / 2);
-            cluster.start_worker(worker);
+            cluster.start_worker(WorkerId(worker));
         }
         cluster.fault_probability = 0.0;
         finish_rollout(&mut cluster);

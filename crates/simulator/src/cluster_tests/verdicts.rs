@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response};
 use metaroute_network::{Event, Network};
-use metaroute_protocol::{NodeState, Verdict, VerdictState, encode_value};
+use metaroute_protocol::{NodeState, Verdict, VerdictState, WorkerId, encode_value};
 use metaroute_testing::compile_policy;
 
 use crate::cluster::ControlModel;
@@ -26,7 +26,7 @@ fn run_rollout(cluster: &mut Cluster) -> Verdict {
 #[test]
 fn a_dry_run_survives_a_paused_worker_and_the_refusal_names_it() {
     let mut cluster = start_cluster();
-    cluster.pause_worker(2);
+    cluster.pause_worker(WorkerId(2));
     let verdict = run_rollout(&mut cluster);
     assert_eq!((verdict.state, verdict.report.phases.len()), (VerdictState::Refused, 1));
     assert!(verdict.reason.as_ref().unwrap().contains("cannot reach worker-2"), "{verdict:?}");
@@ -35,7 +35,7 @@ fn a_dry_run_survives_a_paused_worker_and_the_refusal_names_it() {
 #[test]
 fn a_worker_that_sends_heartbeats_but_finishes_no_job_does_not_block_a_verdict() {
     let mut cluster = start_cluster();
-    cluster.stalled_workers.insert(2);
+    cluster.stalled_workers.insert(WorkerId(2));
     assert_eq!(run_rollout(&mut cluster).state, VerdictState::Deployed);
 }
 
@@ -52,7 +52,7 @@ fn a_partition_between_reachable_workers_refuses_a_rollout() {
 #[test]
 fn a_full_disk_refuses_a_rollout_and_keeps_the_old_version_forwarding() {
     let mut cluster = start_cluster();
-    cluster.get_disk(3).is_full = true;
+    cluster.get_disk(WorkerId(3)).is_full = true;
     assert!(run_rollout(&mut cluster).reason.unwrap().contains("worker-3 reports: the disk is full"));
     cluster.check_convergence();
 }
@@ -60,10 +60,10 @@ fn a_full_disk_refuses_a_rollout_and_keeps_the_old_version_forwarding() {
 #[test]
 fn a_skipped_worker_never_forwards_by_the_old_version() {
     let mut cluster = start_cluster();
-    cluster.kill_worker(1);
+    cluster.kill_worker(WorkerId(1));
     assert_eq!(run_rollout(&mut cluster).state, VerdictState::Deployed);
-    cluster.partition_nodes(&[1], &[Controllers::CONTROLLERS, &[2, 3, 4]].concat());
-    cluster.start_worker(1);
+    cluster.partition_nodes(&[1], &[Controllers::CONTROLLER_NUMBERS, &[2, 3, 4]].concat());
+    cluster.start_worker(WorkerId(1));
     cluster.run_seconds(30);
     cluster.check_active_versions();
     cluster.cuts.clear();
@@ -74,15 +74,15 @@ fn a_skipped_worker_never_forwards_by_the_old_version() {
 fn a_partition_after_the_commit_gives_committed_and_completes_by_itself() {
     let mut cluster = start_cluster();
     cluster.start_rollout(&load_policy("delay-first"), None, 10.0);
-    while !cluster.stored_versions.iter().any(|&(worker, version, _)| (worker, version) == (4, 2))
-        || cluster.get_status(4).prepared.as_ref().is_none_or(|table| table.convergence.is_none())
+    while !cluster.stored_versions.iter().any(|&(worker, version, _)| (worker, version) == (WorkerId(4), 2))
+        || cluster.get_status(WorkerId(4)).prepared.as_ref().is_none_or(|table| table.convergence.is_none())
     {
         cluster.run_for(Duration::from_micros(100));
     }
-    cluster.cuts.extend([Controllers::CONTROLLERS, &[1, 2, 3]].concat().into_iter().map(|sender| (sender, 4)));
+    cluster.cuts.extend([Controllers::CONTROLLER_NUMBERS, &[1, 2, 3]].concat().into_iter().map(|sender| (sender, 4)));
     cluster.run_seconds(12);
     assert_eq!(cluster.leader.history.verdicts[1].1.state, VerdictState::Committed);
-    assert_eq!(cluster.get_status(4).active.as_ref().unwrap().version, 1);
+    assert_eq!(cluster.get_status(WorkerId(4)).active.as_ref().unwrap().version, 1);
     cluster.cuts.clear();
     cluster.check_convergence();
     assert_eq!(cluster.leader.state.deployed_version, 2);
@@ -100,7 +100,7 @@ fn the_state_does_not_grow_with_rollouts_and_injections() {
         assert_eq!(run_rollout(&mut cluster).state, VerdictState::Deployed);
     }
     assert!(encode_value(&cluster.leader.state).len() < initial_length + 1500);
-    assert!(cluster.get_disk(1).snapshot.blobs.iter().count() <= 20);
+    assert!(cluster.get_disk(WorkerId(1)).snapshot.blobs.iter().count() <= 20);
     cluster.check_final_audit(&network);
 }
 
@@ -164,7 +164,7 @@ fn a_new_leader_suspects_no_healthy_worker() {
 #[test]
 fn changes_of_leader_do_not_extend_the_timeout_of_a_rollout() {
     let mut cluster = start_cluster();
-    cluster.pause_worker(2);
+    cluster.pause_worker(WorkerId(2));
     cluster.start_rollout(&load_policy("delay-first"), None, 20.0);
     for _ in 0..2 {
         cluster.run_seconds(6);
@@ -196,7 +196,7 @@ fn a_rollout_is_refused_if_its_last_acknowledgment_is_the_first_input_after_its_
     cluster.run_seconds(20);
     cluster.start_rollout(&load_policy("delay-first"), None, 20.0);
     // No message arrives within one step.
-    while cluster.get_status(1).prepared.as_ref().is_none_or(|table| table.convergence.is_none()) {
+    while cluster.get_status(WorkerId(1)).prepared.as_ref().is_none_or(|table| table.convergence.is_none()) {
         cluster.run_for(Duration::from_micros(1));
     }
     // As if another controller had reported a greater age.

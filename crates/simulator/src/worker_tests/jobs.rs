@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use metaroute_analysis::{ExplainQuery, Job, Retention, Slice, Task};
-use metaroute_protocol::{ControllerMessage, EncodedJob, JobError, JobId, JobPriority, JobRequest, WorkerMessage};
+use metaroute_protocol::{
+    ControllerMessage, EncodedJob, JobError, JobId, JobPriority, JobRequest, WorkerId, WorkerMessage,
+};
 use metaroute_worker::Input;
 
 use super::*;
@@ -29,7 +31,7 @@ fn submit_job(cluster: &mut Cluster, id: JobId, priority: JobPriority, destinati
         slices: Slice::WHOLE.into(),
         retention: Retention::Shared,
     };
-    cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::RunJob(Box::new(request))));
+    cluster.send_input(WorkerId(1), Input::Controller(LEADER, ControllerMessage::RunJob(Box::new(request))));
 }
 
 fn collect_results(cluster: &mut Cluster) -> Vec<(JobId, Option<JobError>)> {
@@ -48,7 +50,7 @@ fn jobs_run_once_in_order_of_priority() {
     for (id, priority) in [(1, Sweep), (2, Sweep), (3, Verdict), (3, Verdict), (4, Verdict), (5, Verdict), (6, Read)] {
         submit_job(&mut cluster, id, priority, "10.0.0.1");
     }
-    cluster.send_input(1, Input::Controller(LEADER, ControllerMessage::CancelJob(4)));
+    cluster.send_input(WorkerId(1), Input::Controller(LEADER, ControllerMessage::CancelJob(4)));
     assert_eq!(collect_results(&mut cluster), [1, 6, 3, 5, 2].map(|id| (id, None)));
 }
 

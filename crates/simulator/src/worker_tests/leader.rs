@@ -11,7 +11,7 @@ use crate::cluster::ControlModel;
 use crate::fixtures::{create_network, load_policy};
 use crate::route_checks::Intent;
 
-pub(crate) const LEADER: ControllerId = 0;
+pub(crate) const LEADER: ControllerId = ControllerId(0);
 
 pub(crate) type Cluster = crate::cluster::Cluster<Leader>;
 
@@ -25,12 +25,10 @@ pub(crate) struct Leader {
     pub(crate) intents: BTreeMap<(u64, u64), Intent>,
 }
 
-pub(crate) fn place_routers(
-    network: &Network,
-    workers: impl Iterator<Item = WorkerId>,
-    previous: &[WorkerId],
-) -> Placement {
-    Placement::compute(&Topology::from(network), &workers.collect(), |router| previous.get(router as usize).copied())
+pub(crate) fn place_routers(network: &Network, workers: impl Iterator<Item = u32>, previous: &[ShardId]) -> Placement {
+    Placement::compute(&Topology::from(network), &workers.map(ShardId).collect(), |router| {
+        previous.get(router as usize).copied()
+    })
 }
 
 impl Leader {
@@ -68,7 +66,11 @@ impl Leader {
         let active = self.directive.manifest.iter().map(|manifest| &manifest.configuration);
         let intents = active.chain(&self.directive.proposal).map(|of| &self.intents[&(of.version, of.epoch)]);
         let shards = intents.flat_map(|intent| intent.placement.members.keys().copied());
-        let (hosts, addresses) = shards.map(|shard| ((shard, Host::new(shard)), (shard, shard.to_string()))).unzip();
+        let (hosts, addresses) = shards
+            .map(|shard| {
+                ((shard, Host::new(WorkerId::from_shard(shard))), (WorkerId::from_shard(shard), shard.to_string()))
+            })
+            .unzip();
         if hosts != self.get_roster().hosts {
             self.directive.confirmed.index += 1;
             self.directive.roster = Some(Arc::new(Roster { position: self.directive.confirmed, hosts, addresses }));
@@ -101,7 +103,7 @@ impl Leader {
 }
 
 impl ControlModel for Leader {
-    const CONTROLLERS: &[ControllerId] = &[LEADER];
+    const CONTROLLER_NUMBERS: &[u32] = &[LEADER.0];
 
     fn get_active(&self) -> &Configuration {
         &self.directive.manifest.as_ref().unwrap().configuration
@@ -160,7 +162,7 @@ impl Cluster {
 
     /// Returns the lowest neighbor of `worker`.
     pub(crate) fn find_neighbor(&self, worker: WorkerId) -> WorkerId {
-        *self.leader.get_intent().placement.members[&worker].neighbors.first().unwrap()
+        WorkerId::from_shard(*self.leader.get_intent().placement.members[&worker.to_shard()].neighbors.first().unwrap())
     }
 
     /// Commits the withdrawal of destination `index` at every origin.

@@ -7,7 +7,8 @@ use rand::Rng;
 use super::*;
 
 fn inject_fault(cluster: &mut Cluster, case: &mut RandomCase, worker_count: u32) {
-    let (worker, other) = (cluster.rng.random_range(1..=worker_count), cluster.rng.random_range(0..=worker_count));
+    let (worker, other) =
+        (WorkerId(cluster.rng.random_range(1..=worker_count)), cluster.rng.random_range(0..=worker_count));
     match cluster.rng.random_range(0..18) {
         0 => cluster.kill_worker(worker),
         1 | 2 => cluster.start_worker(worker),
@@ -17,7 +18,7 @@ fn inject_fault(cluster: &mut Cluster, case: &mut RandomCase, worker_count: u32)
         }
         4 => cluster.pause_worker(worker),
         5 => cluster.resume_worker(worker),
-        6 => _ = cluster.cuts.insert((other, worker)),
+        6 => _ = cluster.cuts.insert((other, worker.0)),
         7 => cluster.cuts.clear(),
         8 => cluster.get_disk(worker).is_full ^= true,
         9 => {
@@ -27,11 +28,11 @@ fn inject_fault(cluster: &mut Cluster, case: &mut RandomCase, worker_count: u32)
             cluster.leader.commit_proposal();
         }
         10 => cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
-            let workers = (1..=worker_count).filter(|&id| id != other || id == worker);
+            let workers = (1..=worker_count).filter(|&id| id != other || id == worker.0);
             *placement = place_routers(network, workers, &placement.owners);
         }),
         14 => {
-            let (first, second): (Vec<_>, Vec<_>) = (LEADER..=worker_count).partition(|_| cluster.rng.random());
+            let (first, second): (Vec<_>, Vec<_>) = (LEADER.0..=worker_count).partition(|_| cluster.rng.random());
             cluster.partition_nodes(&first, &second);
         }
         15 => {
@@ -39,7 +40,7 @@ fn inject_fault(cluster: &mut Cluster, case: &mut RandomCase, worker_count: u32)
             case.apply_random_events();
             cluster.leader.commit_epoch(|intent| intent.network = case.network.clone());
             cluster.send_directive(worker);
-            cluster.partition_nodes(&[LEADER], &[worker]);
+            cluster.partition_nodes(&[LEADER.0], &[worker.0]);
         }
         16 | 17 => read_during_events(cluster, case, worker, worker_count),
         choice => {
@@ -59,7 +60,7 @@ fn read_during_events(cluster: &mut Cluster, case: &mut RandomCase, reader: Work
     for _ in 0..5 {
         case.apply_random_events();
         cluster.leader.commit_epoch(|intent| intent.network = case.network.clone());
-        (1..=worker_count).for_each(|worker| cluster.send_directive(worker));
+        (1..=worker_count).map(WorkerId).for_each(|worker| cluster.send_directive(worker));
         let duration = cluster.draw_duration(0.02);
         cluster.run_for(duration);
         let request = ReadRequest { query: Query::Audit, min_version: 0, min_epoch: 0, timeout: FAILURE_TIMEOUT };
@@ -83,7 +84,7 @@ fn assert_sides_converged(cluster: &mut Cluster) {
     let mut serving = cluster.list_running();
     serving.retain(|&worker| {
         let stored = &cluster.disks[&worker].snapshot.state;
-        let has_leader = !cluster.cuts.contains(&(LEADER, worker)) && !cluster.cuts.contains(&(worker, LEADER));
+        let has_leader = !cluster.cuts.contains(&(LEADER.0, worker.0)) && !cluster.cuts.contains(&(worker.0, LEADER.0));
         assert!(!has_leader || stored.manifest == cluster.leader.directive.manifest, "worker {worker} lags");
         has_leader || stored.manifest.is_some()
     });
@@ -111,7 +112,7 @@ fn every_component_converges_to_the_oracle_after_random_faults() {
             cluster.disks.values_mut().for_each(|disk| disk.is_full = false);
             cluster.run_seconds(8);
             assert_sides_converged(&mut cluster);
-            cluster.cuts.retain(|&(sender, receiver)| sender != LEADER && receiver != LEADER);
+            cluster.cuts.retain(|&(sender, receiver)| sender != LEADER.0 && receiver != LEADER.0);
             cluster.run_seconds(8);
             cluster.assert_converged();
         }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use metaroute_protocol::WorkerId;
+use metaroute_protocol::ShardId;
 use metaroute_worker::{Routing, RoutingInput, RoutingOutput, RoutingStatus};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -50,7 +50,7 @@ pub(crate) struct Machine {
 }
 
 /// A message with its receiver, its arrival time and its cost there.
-pub(crate) type Delivery = (WorkerId, Duration, Duration, metaroute_worker::TableMessage);
+pub(crate) type Delivery = (ShardId, Duration, Duration, metaroute_worker::TableMessage);
 
 pub(crate) fn read_thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("processor time is not negative")

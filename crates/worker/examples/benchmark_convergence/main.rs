@@ -27,7 +27,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct Options {
     network: PathBuf,
     policy: PathBuf,
-    worker_count: WorkerId,
+    worker_count: u32,
     /// `kill:WORKER`, `start:WORKER`, `rollout:POLICY`, `event:TEXT` or `audit`. They follow a convergence from empty tables.
     steps: Vec<String>,
     /// Converges one block in this many.
@@ -45,14 +45,14 @@ struct Options {
 
 struct VirtualCluster {
     options: Options,
-    machines: BTreeMap<WorkerId, Machine>,
+    machines: BTreeMap<ShardId, Machine>,
     tables: TableSet,
     caches: Arc<Caches>,
     boot_count: u64,
 }
 
 impl VirtualCluster {
-    fn start_worker(&mut self, id: WorkerId) {
+    fn start_worker(&mut self, id: ShardId) {
         self.boot_count += 1;
         let Options { scale, speed_ratio, costs, .. } = self.options;
         let mut routing = Routing::new(id, self.boot_count, self.caches.clone());
@@ -61,7 +61,7 @@ impl VirtualCluster {
         // The first step compiles the policy, and is not measured.
         let has_work = routing.run_step(Duration::ZERO);
         // A low-discrepancy sequence in -1..1. Its cube keeps most machines near the median.
-        let slowness = speed_ratio.powf((2.0 * (f64::from(id) * 0.618_034).fract() - 1.0).powi(3));
+        let slowness = speed_ratio.powf((2.0 * (f64::from(id.0) * 0.618_034).fract() - 1.0).powi(3));
         let (inbox, clock, status, usage, pacer) = Default::default();
         let mut machine = Machine { routing, slowness, scale, costs, inbox, clock, has_work, status, usage, pacer };
         self.machines.remove(&id);
@@ -133,9 +133,9 @@ impl VirtualCluster {
     fn start_step(&mut self, step: &str) -> anyhow::Result<()> {
         let TableSet { active: Some(active), blobs, .. } = &mut self.tables else { bail!("no version is active") };
         match step.split_once(':').unwrap_or((step, "")) {
-            ("start", id) => self.start_worker(id.parse()?),
+            ("start", id) => self.start_worker(ShardId(id.parse()?)),
             ("kill", id) => {
-                let id = id.parse()?;
+                let id = ShardId(id.parse()?);
                 self.machines.remove(&id);
                 self.broadcast_input(|_| RoutingInput::PeerState(id, PeerState::Down));
             }
@@ -155,7 +155,7 @@ impl VirtualCluster {
             _ => bail!("unknown step `{step}`"),
         }
         // A worker with no peers compiles the model for the others.
-        let mut compiler = Routing::new(1, 0, self.caches.clone());
+        let mut compiler = Routing::new(ShardId(1), 0, self.caches.clone());
         compiler.handle_input(RoutingInput::Configure(self.tables.clone().into()));
         compiler.run_step(Duration::ZERO);
         self.broadcast_input(|tables| RoutingInput::Configure(tables.clone().into()));
@@ -168,7 +168,7 @@ fn main() -> anyhow::Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let (files, sources) = (NetworkFiles::read(&options.network)?, Sources::load(&options.policy)?);
     let (mut network, mut tables) = (files.parse()?, TableSet::default());
-    let shards = (1..=options.worker_count).collect();
+    let shards = (1..=options.worker_count).map(ShardId).collect();
     let placement = Placement::compute(&Topology::from(&network), &shards, |_| None);
     if options.scale > 1 {
         let policy = compile(&sources).map_err(|error| anyhow::anyhow!("{error}"))?;

@@ -108,7 +108,7 @@ impl Worker {
             jobs: JobQueue::default(),
             reads: BTreeMap::new(),
             read_count: 0,
-            routing_shard: options.id,
+            routing_shard: options.id.to_shard(),
             tables: TableSet::default(),
             configure_count: 0,
             assignment_change_count: 0,

@@ -219,7 +219,7 @@ impl Peers {
         let token = self.issue_token(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         if peer.is_neighbor && peer.state != PeerState::Down {
-            tracing::warn!(peer = id, "peer is unreachable");
+            tracing::warn!(peer = id.0, "peer is unreachable");
         }
         (peer.session, peer.is_requested, peer.lease_request_time) = (Session::new(token, now), false, None);
         if !(peer.is_silent && self.is_healing(now)) {

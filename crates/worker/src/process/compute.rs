@@ -60,7 +60,7 @@ impl Compute {
     ) -> anyhow::Result<Self> {
         let thread_share = compute_thread_share(config)?;
         let thread_count = config.settings.thread_count.map_or(thread_share, usize::from);
-        let routing = Routing::new(options.id, options.boot_id, caches.clone());
+        let routing = Routing::new(options.id.to_shard(), options.boot_id, caches.clone());
         // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (channel(), inputs.clone());
         // rayon aborts the process if a panic leaves `run_routing`, so a worker never sends heartbeats without routing.

@@ -41,14 +41,14 @@ impl Connections {
             let (sender, queue) = mpsc::channel(CONTROLLER_QUEUE_LENGTH);
             let link = ControllerLink { id: node.id, queue, inputs: inputs.clone() };
             tokio::spawn(link.run(endpoint.clone(), node.address.clone(), config.settings.heartbeat_interval()));
-            (node.id.number, sender)
+            (ControllerId(node.id.number), sender)
         });
         Ok(Self { controllers: controllers.collect(), endpoint, inputs, peers: BTreeMap::new() })
     }
 
     pub(super) fn send_to_controller(&self, controller: ControllerId, message: WorkerMessage) {
         if self.controllers.get(&controller).is_none_or(|queue| queue.try_send(message).is_err()) {
-            tracing::debug!(controller, "dropped a message to a controller");
+            tracing::debug!(controller = controller.0, "dropped a message to a controller");
         }
     }
 
@@ -105,10 +105,10 @@ impl ControllerLink {
 
     async fn exchange_messages(&mut self, Connection { mut sender, mut receiver, .. }: Connection) -> io::Result<()> {
         let receive_messages = async {
-            let mut input = Input::ControllerConnected(self.id.number);
+            let mut input = Input::ControllerConnected(ControllerId(self.id.number));
             loop {
                 self.inputs.send(input).await.map_err(|_| io::ErrorKind::BrokenPipe)?;
-                input = Input::Controller(self.id.number, receiver.receive().await?);
+                input = Input::Controller(ControllerId(self.id.number), receiver.receive().await?);
             }
         };
         let messages = stream::unfold(Some(&mut self.queue), async |mut queue| {
@@ -130,14 +130,14 @@ async fn dial_peer(
     queue: mpsc::UnboundedReceiver<PeerMessage>,
     inputs: mpsc::Sender<Input>,
 ) {
-    let input = match endpoint.connect(NodeId::worker(peer), &address).await {
+    let input = match endpoint.connect(NodeId::from(peer), &address).await {
         Ok(connection) => {
             let result = send_peer_messages(connection, queue).await;
-            tracing::debug!(peer, ?result, "lost the connection");
+            tracing::debug!(peer = peer.0, ?result, "lost the connection");
             Input::PeerDisconnected(peer)
         }
         Err(error) => {
-            tracing::debug!(peer, %error, "no connection");
+            tracing::debug!(peer = peer.0, %error, "no connection");
             Input::PeerUnreachable(peer)
         }
     };
@@ -166,7 +166,7 @@ async fn accept_peers(mut listener: Listener, inputs: mpsc::Sender<Input>) {
         let NodeId { role: Role::Worker, number: peer } = connection.peer else { continue };
         let reader = tokio::spawn(async move {
             while let Ok(message) = connection.receiver.receive().await
-                && inputs.send(Input::Peer(peer, message)).await.is_ok()
+                && inputs.send(Input::Peer(WorkerId(peer), message)).await.is_ok()
             {}
         });
         readers.insert(peer, AbortOnDropHandle::new(reader));

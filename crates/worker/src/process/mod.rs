@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use self::reader::{ReadReply, Reader};
 use self::{compute::Compute, connections::Connections, metrics::METRICS, storage::Storage};
 use crate::{Caches, Input, Output, Snapshot, Worker, WorkerOptions};
-use metaroute_protocol::{Blob, ReadId, ReadRequest, WorkerMessage, WorkerStatus};
+use metaroute_protocol::{Blob, ControllerId, ReadId, ReadRequest, WorkerId, WorkerMessage, WorkerStatus};
 
 /// Sockets and compute threads wait while this many inputs are pending.
 const INPUT_QUEUE_LENGTH: usize = 256;
@@ -45,11 +45,11 @@ async fn run_until_terminated(
 ) -> anyhow::Result<()> {
     let (storage, snapshot) = Storage::open(directory.path())?;
     let options = WorkerOptions {
-        id: id.number,
+        id: WorkerId(id.number),
         address: config.get_node(id)?.address.clone(),
         boot_id: directory.boot_id(),
         pid: std::process::id(),
-        controllers: config.get_nodes(Role::Controller).map(|node| node.id.number).collect(),
+        controllers: config.get_nodes(Role::Controller).map(|node| ControllerId(node.id.number)).collect(),
         heartbeat_interval: config.settings.heartbeat_interval(),
         failure_timeout: config.settings.failure_timeout(),
     };

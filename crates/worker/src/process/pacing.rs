@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use metaroute_protocol::WorkerId;
+use metaroute_protocol::ShardId;
 
 /// The mean interval between two messages is at least this times the number of peers: 2,100 a second for 95 peers.
 const INTERVAL_PER_PEER: Duration = Duration::from_micros(5);
@@ -15,13 +15,13 @@ const MAX_BURST_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct MessagePacer {
-    peers: BTreeSet<WorkerId>,
+    peers: BTreeSet<ShardId>,
     /// When the messages so far would have been sent at the limited rate.
     scheduled_time: Duration,
 }
 
 impl MessagePacer {
-    pub(crate) fn record_message(&mut self, now: Duration, peer: WorkerId) {
+    pub(crate) fn record_message(&mut self, now: Duration, peer: ShardId) {
         self.peers.insert(peer);
         self.scheduled_time = self.scheduled_time.max(now) + INTERVAL_PER_PEER * self.peers.len() as u32;
     }
@@ -37,10 +37,10 @@ mod tests {
     use super::*;
 
     /// Returns the sum of the delays if each turn takes no time, and sends a message to each peer.
-    fn sum_delays(peer_count: WorkerId, turn_count: usize) -> Duration {
+    fn sum_delays(peer_count: u32, turn_count: usize) -> Duration {
         let mut pacer = MessagePacer::default();
         (0..turn_count).fold(Duration::ZERO, |now, _| {
-            (0..peer_count).for_each(|peer| pacer.record_message(now, peer));
+            (0..peer_count).for_each(|peer| pacer.record_message(now, ShardId(peer)));
             now + pacer.get_delay(now)
         })
     }

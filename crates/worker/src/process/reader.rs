@@ -11,7 +11,7 @@ use metaroute_api::{
 use metaroute_policy::compile;
 use metaroute_protocol::{
     AuditReport, AuditRequest, Blob, Identity, LocalReport, NodeState, NodeStatus, Placement, Query, ReadError,
-    ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerStatus,
+    ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerId, WorkerStatus,
 };
 use metaroute_transport::{ClusterConfig, NodeId};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -48,7 +48,7 @@ impl Reader {
         let node_state = if local.is_recovering { NodeState::Recovering } else { NodeState::Up };
         let mut node = NodeStatus::new(&self.config, self.id, node_state);
         (node.pid, node.version, node.error) = (Some(local.pid), local.active.map(|table| table.version), local.error);
-        let mut nodes = BTreeMap::from([(self.id.number, node)]);
+        let mut nodes = BTreeMap::from([(WorkerId(self.id.number), node)]);
         let mut status = Status {
             has_quorum: local.has_quorum,
             is_version_confirmed: local.is_version_confirmed,
@@ -63,15 +63,15 @@ impl Reader {
             let placement: Placement = blobs.decode(active.placement)?;
             let network = self.caches.networks.load_network(&active.network, &blobs)?;
             let roster = state.roster.clone().unwrap_or_default();
-            if !roster.addresses.contains_key(&self.id.number) {
+            if !roster.addresses.contains_key(&WorkerId(self.id.number)) {
                 let error = format!("{} was evicted, or has not been added to the cluster", self.id);
-                nodes.entry(self.id.number).and_modify(|node| node.error = Some(error));
+                nodes.entry(WorkerId(self.id.number)).and_modify(|node| node.error = Some(error));
             }
             if let Some(LocalReport { report, .. }) = &component {
-                for (shard, host) in roster.hosts.iter().filter(|(_, host)| host.worker != self.id.number) {
+                for (shard, host) in roster.hosts.iter().filter(|(_, host)| host.worker != WorkerId(self.id.number)) {
                     let version = report.connectivity.members.contains(shard).then_some(report.version);
                     let node_state = if version.is_some() { NodeState::Up } else { NodeState::Unreachable };
-                    let node = NodeStatus::new(&self.config, NodeId::worker(host.worker), node_state);
+                    let node = NodeStatus::new(&self.config, NodeId::from(host.worker), node_state);
                     nodes.insert(
                         host.worker,
                         NodeStatus { version, address: roster.addresses[&host.worker].clone(), ..node },

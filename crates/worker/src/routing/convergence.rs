@@ -13,7 +13,7 @@ use metaroute_engine::{
     Totals, UpdateError, Workload,
 };
 use metaroute_network::Network;
-use metaroute_protocol::{BlobId, Placement, WorkerId};
+use metaroute_protocol::{BlobId, Placement, ShardId};
 
 use super::groups::Groups;
 use super::host_graph::HostGraph;
@@ -114,10 +114,10 @@ pub(super) struct ViewConvergence {
     planned: Option<(ShardPlan, Base)>,
     proposals: Vec<Start>,
     decision: Option<Start>,
-    peer_bases: BTreeMap<WorkerId, BlockBases>,
+    peer_bases: BTreeMap<ShardId, BlockBases>,
     agreement: StrategyAgreement,
     groups: Groups,
-    checksums: BTreeMap<WorkerId, u64>,
+    checksums: BTreeMap<ShardId, u64>,
 }
 
 impl ViewConvergence {
@@ -139,7 +139,7 @@ impl ViewConvergence {
         }
     }
 
-    pub(super) fn handle_message(&mut self, peer: WorkerId, body: Body) {
+    pub(super) fn handle_message(&mut self, peer: ShardId, body: Body) {
         match body {
             Body::Proposal(proposal) => self.proposals.push(proposal),
             Body::Decision(decision) => self.decision = Some(decision),
@@ -279,7 +279,10 @@ impl ViewConvergence {
                 let mut totals = shard.closing_audit().totals.clone();
                 for (&peer, checksum) in &self.checksums {
                     if checksum.wrapping_add(get_checksum(&shard, [peer, sessions.local])) != 0 {
-                        tracing::error!(peer, "the received routes differ from those that the peer has selected");
+                        tracing::error!(
+                            peer = peer.0,
+                            "the received routes differ from those that the peer has selected"
+                        );
                         totals.violation_count += 1;
                     }
                 }
@@ -298,7 +301,7 @@ impl ViewConvergence {
     }
 }
 
-fn get_checksum(shard: &Shard, session: [WorkerId; 2]) -> u64 {
+fn get_checksum(shard: &Shard, session: [ShardId; 2]) -> u64 {
     shard.closing_audit().imbalances.get(&session).copied().unwrap_or(0)
 }
 

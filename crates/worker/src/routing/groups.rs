@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use metaroute_engine::{OpenGroup, ShardRun, UpdateError};
-use metaroute_protocol::WorkerId;
+use metaroute_protocol::ShardId;
 use rayon::prelude::*;
 
 use super::credit::Credit;
@@ -33,7 +33,7 @@ struct Inbox {
     phase: usize,
     /// The phases that the parent has announced, and the children have yet to hear of.
     announced_phase: Option<usize>,
-    updates: Vec<(WorkerId, Bytes)>,
+    updates: Vec<(ShardId, Bytes)>,
     credit: Credit,
 }
 
@@ -42,7 +42,7 @@ struct Group {
     position: TreePosition,
     phase: usize,
     credit: Credit,
-    outbox: Vec<(WorkerId, GroupMessage)>,
+    outbox: Vec<(ShardId, GroupMessage)>,
     is_closed: bool,
 }
 
@@ -78,7 +78,7 @@ impl Groups {
         self.closed_count == run.group_count()
     }
 
-    pub(super) fn handle_message(&mut self, peer: WorkerId, index: usize, message: GroupMessage) {
+    pub(super) fn handle_message(&mut self, peer: ShardId, index: usize, message: GroupMessage) {
         let inbox = self.inboxes.entry(index).or_default();
         match message {
             GroupMessage::Updates { phase, updates, credit } => {

@@ -3,31 +3,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use metaroute_engine::MissingSessions;
-use metaroute_protocol::{Placement, WorkerId};
+use metaroute_protocol::{Placement, ShardId};
 
 /// The workers that host routers and that sessions between such workers connect to the local one. Each of them computes the same.
 #[derive(Default)]
 pub(super) struct HostGraph {
     /// In ascending order.
-    hosts: Vec<WorkerId>,
+    hosts: Vec<ShardId>,
     /// The neighbors of each host, as indexes into `hosts`.
     neighbors: Vec<Vec<usize>>,
 }
 
 /// A worker's position in the tree of one group.
 pub(super) struct TreePosition {
-    pub(super) parent: Option<WorkerId>,
-    pub(super) children: Vec<WorkerId>,
+    pub(super) parent: Option<ShardId>,
+    pub(super) children: Vec<ShardId>,
 }
 
 impl HostGraph {
-    pub(super) fn new(placement: &Placement, missing_sessions: &MissingSessions, local: WorkerId) -> Self {
+    pub(super) fn new(placement: &Placement, missing_sessions: &MissingSessions, local: ShardId) -> Self {
         let mut hosts = BTreeSet::new();
         hosts.extend(placement.owners.iter().copied());
         let (mut neighbors, mut stack) = (BTreeMap::new(), vec![local]);
         while let Some(host) = stack.pop() {
             neighbors.entry(host).or_insert_with(|| {
-                let is_connected = |&peer: &WorkerId| hosts.contains(&peer) && !missing_sessions.contains([host, peer]);
+                let is_connected = |&peer: &ShardId| hosts.contains(&peer) && !missing_sessions.contains([host, peer]);
                 let peers = Vec::from_iter(placement.members[&host].neighbors.iter().copied().filter(is_connected));
                 stack.extend(&peers);
                 peers
@@ -44,7 +44,7 @@ impl HostGraph {
 
     /// Returns the position of `local` in the breadth-first tree of `group`. The hosts are the roots in turn, so that none
     /// handles the reports of all groups.
-    pub(super) fn find_position(&self, group: usize, local: WorkerId) -> TreePosition {
+    pub(super) fn find_position(&self, group: usize, local: ShardId) -> TreePosition {
         let (mut is_reached, mut order) = (vec![false; self.host_count()], vec![(group % self.host_count(), None)]);
         is_reached[order[0].0] = true;
         for index in 0.. {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use metaroute_engine::{BlockBases, CheckpointId, MissingSessions, RepairCosts, RepairStrategy, Workload};
-use metaroute_protocol::{BlobId, Query, ViewId, ViewReport, WorkerId};
+use metaroute_protocol::{BlobId, Query, ShardId, ViewId, ViewReport};
 use serde::{Deserialize, Serialize};
 
 use super::credit::Credit;
@@ -35,7 +35,7 @@ impl Header {
     /// Identifies the run of the view. A process numbers the views of all its tables in one sequence.
     pub(super) fn to_checkpoint_id(self) -> CheckpointId {
         let ViewId { counter, root, root_boot_id } = self.view;
-        CheckpointId([counter, root.into(), root_boot_id])
+        CheckpointId([counter, root.0.into(), root_boot_id])
     }
 }
 
@@ -69,7 +69,7 @@ pub(super) enum Body {
 pub(super) struct Join {
     pub(super) configuration_hash: BlobId,
     /// The sender's parent in the spanning tree, and its distance from the root.
-    pub(super) parent: Option<WorkerId>,
+    pub(super) parent: Option<ShardId>,
     pub(super) depth: u32,
     /// `None` if the sender has no routers.
     pub(super) encoding: Option<Encoding>,
@@ -133,7 +133,7 @@ pub(super) enum GroupMessage {
 }
 
 /// The worker that started a read, and its number there.
-pub(super) type ReadKey = (WorkerId, u64);
+pub(super) type ReadKey = (ShardId, u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum ReadMessage {

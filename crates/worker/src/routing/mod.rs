@@ -25,7 +25,7 @@ use self::{message::Body, peer_sessions::PeerSessions, reads::Reads, table::Vers
 use crate::Caches;
 use metaroute_policy::catch_panic;
 use metaroute_protocol::{
-    BlobStore, CompiledReference, Configuration, LocalReport, ReadError, ReadRequest, ShardId, TableStatus, WorkerId,
+    BlobStore, CompiledReference, Configuration, LocalReport, ReadError, ReadRequest, ShardId, TableStatus,
 };
 
 /// The stored configurations to run, with their blobs.
@@ -46,8 +46,8 @@ pub enum RoutingInput {
     Rebuild(Box<TableSet>),
     /// The worker now hosts this shard. Its tables are dropped, and a `Configure` follows.
     ChangeShard(ShardId),
-    PeerState(WorkerId, PeerState),
-    Message(WorkerId, TableMessage),
+    PeerState(ShardId, PeerState),
+    Message(ShardId, TableMessage),
     Read(u64, ReadRequest),
     /// The read has waited for [`RETURN_TIMEOUT`](metaroute_protocol::RETURN_TIMEOUT).
     AcceptPreviousState(u64),
@@ -57,7 +57,7 @@ pub enum RoutingInput {
 /// What [`Routing`] tells [`Worker`](crate::Worker).
 #[derive(Debug)]
 pub enum RoutingOutput {
-    Message { peer: WorkerId, session: u64, message: TableMessage },
+    Message { peer: ShardId, session: u64, message: TableMessage },
     Status(Box<RoutingStatus>),
     Read(u64, Result<Box<LocalReport>, ReadError>),
 }
@@ -89,7 +89,7 @@ pub struct Routing {
 
 impl Routing {
     /// Creates the routing of worker `local`, with no tables.
-    pub fn new(local: WorkerId, boot_id: u64, caches: Arc<Caches>) -> Self {
+    pub fn new(local: ShardId, boot_id: u64, caches: Arc<Caches>) -> Self {
         Self {
             caches,
             sessions: PeerSessions::new(local, boot_id),

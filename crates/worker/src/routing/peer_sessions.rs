@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::message::{Body, Header, Join};
 use crate::{RoutingOutput, TableMessage};
-use metaroute_protocol::{ViewId, WorkerId};
+use metaroute_protocol::{ShardId, ViewId};
 
 /// Whether routes are exchanged with a peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,7 +28,7 @@ struct PeerSession {
 
 #[derive(Debug)]
 pub(super) struct PeerSessions {
-    pub(super) local: WorkerId,
+    pub(super) local: ShardId,
     pub(super) boot_id: u64,
     /// The greatest counter of any view that this process has entered.
     pub(super) view_counter: u64,
@@ -37,11 +37,11 @@ pub(super) struct PeerSessions {
     /// See [`Routing::set_sample_scale`](super::Routing::set_sample_scale).
     pub(super) sample_scale: usize,
     pub(super) outputs: VecDeque<RoutingOutput>,
-    sessions: BTreeMap<WorkerId, PeerSession>,
+    sessions: BTreeMap<ShardId, PeerSession>,
 }
 
 impl PeerSessions {
-    pub(super) fn new(local: WorkerId, boot_id: u64) -> Self {
+    pub(super) fn new(local: ShardId, boot_id: u64) -> Self {
         Self {
             local,
             boot_id,
@@ -53,35 +53,35 @@ impl PeerSessions {
         }
     }
 
-    pub(super) fn get_state(&self, peer: WorkerId) -> PeerState {
+    pub(super) fn get_state(&self, peer: ShardId) -> PeerState {
         self.sessions.get(&peer).map_or(PeerState::Connecting, |peer_session| peer_session.state)
     }
 
-    pub(super) fn is_up(&self, peer: WorkerId) -> bool {
+    pub(super) fn is_up(&self, peer: ShardId) -> bool {
         matches!(self.get_state(peer), PeerState::Up { .. })
     }
 
     /// Sets the state and discards the joins of the previous session.
-    pub(super) fn set_state(&mut self, peer: WorkerId, state: PeerState) {
+    pub(super) fn set_state(&mut self, peer: ShardId, state: PeerState) {
         self.revision += 1;
         self.sessions.insert(peer, PeerSession { state, joins: BTreeMap::new() });
     }
 
-    pub(super) fn get_join(&self, peer: WorkerId, version: u64) -> Option<(ViewId, Join)> {
+    pub(super) fn get_join(&self, peer: ShardId, version: u64) -> Option<(ViewId, Join)> {
         self.sessions.get(&peer)?.joins.get(&version).copied()
     }
 
-    pub(super) fn insert_join(&mut self, peer: WorkerId, header: Header, join: Join) {
+    pub(super) fn insert_join(&mut self, peer: ShardId, header: Header, join: Join) {
         self.revision += 1;
         self.sessions.entry(peer).or_default().joins.insert(header.version, (header.view, join));
     }
 
-    pub(super) fn remove_join(&mut self, peer: WorkerId, version: u64) {
+    pub(super) fn remove_join(&mut self, peer: ShardId, version: u64) {
         self.revision += 1;
         self.sessions.entry(peer).or_default().joins.remove(&version);
     }
 
-    pub(super) fn send_message(&mut self, peer: WorkerId, header: Header, body: Body) {
+    pub(super) fn send_message(&mut self, peer: ShardId, header: Header, body: Body) {
         if let PeerState::Up { session } = self.get_state(peer) {
             self.outputs.push_back(RoutingOutput::Message { peer, session, message: TableMessage { header, body } });
         }

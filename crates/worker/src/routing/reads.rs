@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use metaroute_engine::ShardAudit;
 use metaroute_protocol::{
-    LocalReport, Query, ReadError, ReadRequest, RecentStates, StateKey, ViewReport, WorkerId, find_destinations,
+    LocalReport, Query, ReadError, ReadRequest, RecentStates, ShardId, StateKey, ViewReport, WorkerId,
+    find_destinations,
 };
 
 use super::convergence::StableState;
@@ -41,11 +42,11 @@ impl CachedAudit {
 
 struct ViewRead {
     /// `None` on the worker that started the read.
-    requester: Option<WorkerId>,
+    requester: Option<ShardId>,
     query: Query,
     /// Set once this worker has converged in the view, and has forwarded the request to `pending_peers`.
     state: Option<Arc<StableState>>,
-    pending_peers: Vec<WorkerId>,
+    pending_peers: Vec<ShardId>,
     local_report: Option<ViewReport>,
     responses: Vec<ViewReport>,
     has_failed: bool,
@@ -86,13 +87,13 @@ impl Reads {
         self.requests.entry(number).and_modify(|read| read.accepts_previous_state = true);
     }
 
-    fn insert_read(&mut self, key: (ReadKey, Header), requester: Option<WorkerId>, query: Query) {
+    fn insert_read(&mut self, key: (ReadKey, Header), requester: Option<ShardId>, query: Query) {
         let (state, pending_peers, local_report, responses, has_failed) = Default::default();
         self.in_progress
             .insert(key, ViewRead { requester, query, state, pending_peers, local_report, responses, has_failed });
     }
 
-    pub(super) fn handle_message(&mut self, peer: WorkerId, key: (ReadKey, Header), message: ReadMessage) {
+    pub(super) fn handle_message(&mut self, peer: ShardId, key: (ReadKey, Header), message: ReadMessage) {
         match (message, self.in_progress.get_mut(&key)) {
             (ReadMessage::Request(query), _) => self.insert_read(key, Some(peer), query),
             (ReadMessage::Response(report), Some(read)) => {
@@ -104,7 +105,7 @@ impl Reads {
         }
     }
 
-    pub(super) fn handle_peer_change(&mut self, peer: WorkerId) {
+    pub(super) fn handle_peer_change(&mut self, peer: ShardId) {
         self.in_progress.retain(|_, read| read.requester != Some(peer));
         self.in_progress.values_mut().for_each(|read| read.has_failed |= read.pending_peers.contains(&peer));
     }
@@ -163,7 +164,9 @@ impl Reads {
                 && read.last_header != Some(header)
                 && self.in_progress.values().filter(|read| read.requester.is_none()).count() < MAX_STARTED_COUNT
             {
-                let membership = state.placement.members.get(&local).ok_or(ReadError::NotMember(local));
+                // The control layer replaces the id with that of this worker.
+                let membership =
+                    state.placement.members.get(&local).ok_or(ReadError::NotMember(WorkerId::from_shard(local)));
                 if let Err(error) = membership.and_then(|_| request.query.check_size(&state.network)) {
                     sessions.outputs.push_back(RoutingOutput::Read(number, Err(error)));
                     continue;
@@ -176,7 +179,7 @@ impl Reads {
     }
 
     /// Answers one query from the local table, for every read that waits for it. Returns false if none does.
-    fn answer_query(&mut self, now: Duration, local: WorkerId) -> bool {
+    fn answer_query(&mut self, now: Duration, local: ShardId) -> bool {
         let mut waiting =
             self.in_progress.iter_mut().filter(|(_, read)| read.state.is_some() && read.local_report.is_none());
         let Some(((_, header), ViewRead { query, state: Some(state), local_report, .. })) = waiting.next() else {
@@ -233,7 +236,7 @@ impl Reads {
 fn read_state(
     StableState { view, placement, network, shard, totals, convergence_time, .. }: &StableState,
     query: &Query,
-    local: WorkerId,
+    local: ShardId,
 ) -> ViewReport {
     let Header { version, epoch, .. } = view.header;
     let mut audit = match (query, shard) {

@@ -8,7 +8,7 @@ use metaroute_engine::{Checkpoint, Model, ShardSetup};
 use metaroute_network::Network;
 use metaroute_policy::{compile, memo};
 use metaroute_protocol::{
-    Blob, BlobStore, CompiledReference, Configuration, Convergence, Placement, TableStatus, WorkerId,
+    Blob, BlobStore, CompiledReference, Configuration, Convergence, Placement, ShardId, TableStatus,
 };
 
 use super::convergence::{Inputs, Progress, StableState, ViewConvergence, is_subset};
@@ -49,7 +49,7 @@ impl VersionTable {
         configuration: Configuration,
         (compiled, blobs): (&[CompiledReference], &BlobStore),
         caches: &Caches,
-        local: WorkerId,
+        local: ShardId,
     ) -> anyhow::Result<Self> {
         let mut previous = match previous {
             Some(table) if table.configuration == configuration => return Ok(table),
@@ -115,7 +115,7 @@ impl VersionTable {
         self.stable.as_ref().filter(|state| state.configuration_hash == self.identity.configuration_hash)
     }
 
-    pub(super) fn handle_peer_change(&mut self, peer: WorkerId) {
+    pub(super) fn handle_peer_change(&mut self, peer: ShardId) {
         let is_deferred = |view: &View| view.missing_peers.contains(&peer) && self.convergence.is_running();
         if self.identity.neighbors.contains(&peer) && !self.view.as_ref().is_some_and(is_deferred) {
             self.leave_view();
@@ -138,7 +138,7 @@ impl VersionTable {
     }
 
     /// Buffers a message of the current view.
-    pub(super) fn handle_message(&mut self, peer: WorkerId, TableMessage { header, body }: TableMessage) {
+    pub(super) fn handle_message(&mut self, peer: ShardId, TableMessage { header, body }: TableMessage) {
         if self.is_in_view(header) {
             self.convergence.handle_message(peer, body);
         }
@@ -218,7 +218,7 @@ impl VersionTable {
     }
 
     /// Replaces the setup by one that reuses nothing. Returns false if that has been done before.
-    fn recompile_setup(&mut self, local: WorkerId) -> bool {
+    fn recompile_setup(&mut self, local: ShardId) -> bool {
         let (Some(setup), Some(Encoding { is_recompiled: false, .. })) = (&mut self.setup, self.identity.encoding)
         else {
             return false;

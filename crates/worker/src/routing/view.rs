@@ -7,7 +7,7 @@
 use super::message::{Body, Encoding, Header, Join};
 use super::peer_sessions::PeerSessions;
 use crate::PeerState;
-use metaroute_protocol::{BlobId, ViewId, WorkerId};
+use metaroute_protocol::{BlobId, ShardId, ViewId};
 
 /// The constants of a table that views depend on.
 #[derive(Debug)]
@@ -15,7 +15,7 @@ pub(super) struct TableIdentity {
     pub(super) version: u64,
     pub(super) epoch: u64,
     pub(super) configuration_hash: BlobId,
-    pub(super) neighbors: Vec<WorkerId>,
+    pub(super) neighbors: Vec<ShardId>,
     pub(super) encoding: Option<Encoding>,
 }
 
@@ -23,12 +23,12 @@ pub(super) struct TableIdentity {
 #[derive(Clone, Debug)]
 pub(super) struct View {
     pub(super) header: Header,
-    pub(super) parent: Option<WorkerId>,
+    pub(super) parent: Option<ShardId>,
     depth: u32,
     /// `None` until every peer has joined.
-    children: Option<Vec<WorkerId>>,
-    pub(super) peers: Vec<WorkerId>,
-    pub(super) missing_peers: Vec<WorkerId>,
+    children: Option<Vec<ShardId>>,
+    pub(super) peers: Vec<ShardId>,
+    pub(super) missing_peers: Vec<ShardId>,
 }
 
 impl View {
@@ -80,7 +80,7 @@ impl View {
     }
 
     /// Returns the join of each peer, if all of them are in this view.
-    pub(super) fn collect_joins(&self, sessions: &PeerSessions) -> Option<Vec<(WorkerId, Join)>> {
+    pub(super) fn collect_joins(&self, sessions: &PeerSessions) -> Option<Vec<(ShardId, Join)>> {
         self.peers.iter().map(|&peer| Some((peer, self.get_join(peer, sessions)?))).collect()
     }
 
@@ -89,7 +89,7 @@ impl View {
         &self,
         table: &TableIdentity,
         sessions: &PeerSessions,
-    ) -> Option<(WorkerId, Encoding)> {
+    ) -> Option<(ShardId, Encoding)> {
         // Once the tree is fixed, every join has been compared.
         let own = table.encoding.filter(|_| self.children.is_none())?;
         let mut encodings =
@@ -105,12 +105,12 @@ impl View {
     }
 
     /// Returns the join of `peer`, if it is in this view.
-    fn get_join(&self, peer: WorkerId, sessions: &PeerSessions) -> Option<Join> {
+    fn get_join(&self, peer: ShardId, sessions: &PeerSessions) -> Option<Join> {
         let (view, join) = sessions.get_join(peer, self.header.version)?;
         (view == self.header.view).then_some(join)
     }
 
-    pub(super) fn get_children(&self) -> &[WorkerId] {
+    pub(super) fn get_children(&self) -> &[ShardId] {
         self.children.as_deref().unwrap_or_default()
     }
 }

@@ -7,7 +7,7 @@ use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
 use metaroute_policy::catch_panic;
-use metaroute_protocol::{Blob, Configuration, ShardId, Verdict, VerdictState};
+use metaroute_protocol::{Blob, Configuration, ShardId, Verdict, VerdictState, WorkerId};
 
 use super::resolve_task::ResolveOutput;
 use super::{Action, Context, Proposal, ResolveTask, Resolved};
@@ -270,6 +270,8 @@ impl Attempt {
 /// over all workers, because no later rollout of a policy moves routers.
 fn list_stopped_workers(state: &State) -> Vec<ShardId> {
     let workers = state.workers.iter().filter(|(_, record)| record.is_stopped && state.get_active().is_some());
-    let get_shard = |id| state.fleet.find_shard(id).or(Some(id).filter(|id| !state.fleet.hosts.contains_key(id)));
+    let get_shard = |id: WorkerId| {
+        state.fleet.find_shard(id).or(Some(id.to_shard()).filter(|shard| !state.fleet.hosts.contains_key(shard)))
+    };
     workers.filter_map(|(&id, _)| get_shard(id)).collect()
 }

@@ -375,7 +375,7 @@ impl ScheduledJob {
             half_seconds: get_seconds(50),
             ninety_percent_seconds: get_seconds(90),
             all_seconds: get_seconds(100),
-            last_worker: NodeId::worker(self.completions[total_count - 1].1).to_string(),
+            last_worker: NodeId::from(self.completions[total_count - 1].1).to_string(),
             worker_count: total_count,
             repeated_count: self.repeated_count,
         }))

@@ -117,8 +117,8 @@ mod tests {
 
     fn create_workers(count: u32, is_responsive: impl Fn(&WorkerId) -> bool) -> Workers {
         let mut workers = Workers::default();
-        workers.set_members(1..=count);
-        workers.set_responsive(&(1..=count).filter(is_responsive).collect_vec());
+        workers.set_members((1..=count).map(WorkerId));
+        workers.set_responsive(&(1..=count).map(WorkerId).filter(is_responsive).collect_vec());
         workers
     }
 
@@ -133,7 +133,7 @@ mod tests {
 
     #[test]
     fn eight_workers_that_cache_them_take_the_slices_of_a_lost_one() {
-        let (all, remaining) = (create_workers(136, |_| true), create_workers(136, |&id| id != 50));
+        let (all, remaining) = (create_workers(136, |_| true), create_workers(136, |&id| id != WorkerId(50)));
         let [before, after] = [&all, &remaining].map(|workers| SliceMap { workers, share_count: 136 });
         let held = before.list_held_slices();
         assert!(held.values().all(|slices| slices.indexes().len() == 16));
@@ -143,7 +143,7 @@ mod tests {
 
     #[test]
     fn the_slices_of_half_of_the_workers_are_spread() {
-        let workers = create_workers(136, |&id| id > 68);
+        let workers = create_workers(136, |&id| id > WorkerId(68));
         assert!(
             count_assigned_slices(SliceMap { workers: &workers, share_count: 136 }).iter().all(|&count| count <= 24)
         );
@@ -153,8 +153,8 @@ mod tests {
     fn any_responsive_workers_get_every_slice() {
         for (worker_count, share_count) in (1..=6).cartesian_product(1..=7) {
             for mask in 1..1_u32 << worker_count {
-                let mut workers = create_workers(worker_count, |id| mask >> (id - 1) & 1 == 1);
-                workers.set_cold(2, true);
+                let mut workers = create_workers(worker_count, |id| mask >> (id.0 - 1) & 1 == 1);
+                workers.set_cold(WorkerId(2), true);
                 count_assigned_slices(SliceMap { workers: &workers, share_count });
             }
         }
@@ -162,7 +162,7 @@ mod tests {
 
     #[test]
     fn a_share_with_several_owners_needs_no_other_copy_and_goes_to_an_idle_one() {
-        let workers = create_workers(1000, |&id| id != 999);
+        let workers = create_workers(1000, |&id| id != WorkerId(999));
         let map = SliceMap { workers: &workers, share_count: 142 };
         assert!(map.list_held_slices().values().all(|slices| slices.indexes().len() == 8));
         let first = map.assign_slices(|_| 0);

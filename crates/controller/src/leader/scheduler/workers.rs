@@ -105,7 +105,7 @@ impl Workers {
         if let Some(worker) = self.get_mut(id)
             && worker.speed.record_duration(now, duration, median)
         {
-            tracing::info!(worker = id, slice_count = worker.speed.get_quota(), "a slow worker gets fewer slices");
+            tracing::info!(worker = id.0, slice_count = worker.speed.get_quota(), "a slow worker gets fewer slices");
             self.revision += 1;
         }
     }

@@ -13,7 +13,7 @@ const MARKED_COUNT: u64 = 1000;
 fn create_tables(events: &[Event]) -> Box<TableSet> {
     let network = Network::from_csv("name\na\nb", "router,neighbor\na,b", "prefix,router\n10.0.0.0/8,a").unwrap();
     let sources = Sources::from_text("hops.mr", "policy hops = distance(max = 9) { originate 0  extend add 1 }");
-    let placement = Placement::compute(&Topology::from(&network), &[1].into(), |_| None);
+    let placement = Placement::compute(&Topology::from(&network), &[ShardId(1)].into(), |_| None);
     let mut blobs = BlobStore::default();
     let [sources, inventory, batch, placement] =
         [Blob::encode(&sources), Blob::encode(&network), Blob::encode(&events), Blob::encode(&placement)]
@@ -43,7 +43,7 @@ fn run_audit(routing: &mut Routing, now: Duration) -> u64 {
 
 #[test]
 fn audit_is_reused_only_for_the_same_state_and_for_a_limited_time() {
-    let mut routing = Routing::new(1, 1, Arc::default());
+    let mut routing = Routing::new(ShardId(1), 1, Arc::default());
     routing.handle_input(RoutingInput::Configure(create_tables(&[])));
     assert_eq!(run_audit(&mut routing, Duration::ZERO), 2);
     assert_eq!(run_audit(&mut routing, MAX_AUDIT_AGE / 2), MARKED_COUNT);
@@ -58,7 +58,7 @@ fn audit_is_reused_only_for_the_same_state_and_for_a_limited_time() {
 
 #[test]
 fn read_that_started_before_a_restore_accepts_the_lower_version() {
-    let (mut routing, mut tables) = (Routing::new(1, 1, Arc::default()), create_tables(&[]));
+    let (mut routing, mut tables) = (Routing::new(ShardId(1), 1, Arc::default()), create_tables(&[]));
     let request = ReadRequest { query: Query::Audit, min_version: 2, min_epoch: 5, timeout: Duration::MAX };
     routing.handle_input(RoutingInput::Read(1, request));
     tables.active.as_mut().unwrap().epoch = 6;

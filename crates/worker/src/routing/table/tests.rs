@@ -14,7 +14,7 @@ fn create_sources(extension: &str) -> metaroute_policy::Sources {
 fn create_tables() -> Box<TableSet> {
     let network = Network::from_csv("name\na\nb", "router,neighbor\na,b", "prefix,router\n10.0.0.0/8,a\n11.0.0.0/8,b");
     let (network, mut blobs) = (network.unwrap(), BlobStore::default());
-    let placement = Placement::compute(&Topology::from(&network), &[1, 2].into(), |_| None);
+    let placement = Placement::compute(&Topology::from(&network), &[1, 2].map(ShardId).into(), |_| None);
     let active = Some(Configuration {
         version: 1,
         sources: blobs.insert(Blob::encode(&create_sources("add 1"))),
@@ -28,17 +28,17 @@ fn create_tables() -> Box<TableSet> {
 /// Returns two configured workers with one router each. The first has miscompiled its sources to another layout.
 fn create_workers(is_recompiled: bool) -> [Routing; 2] {
     let mut workers = [1, 2].map(|id| {
-        let mut routing = Routing::new(id, 0, Arc::default());
+        let mut routing = Routing::new(ShardId(id), 0, Arc::default());
         routing.handle_input(RoutingInput::Configure(create_tables()));
         routing.run_step(Duration::ZERO);
-        routing.handle_input(RoutingInput::PeerState(3 - id, PeerState::Up { session: 1 }));
+        routing.handle_input(RoutingInput::PeerState(ShardId(3 - id), PeerState::Up { session: 1 }));
         routing
     });
     let mut policy = compile(&create_sources("if route.marks has 2 then add 1 else add 1")).unwrap();
     policy.sources = create_sources("add 1");
     let table = workers[0].active.as_mut().unwrap();
     let model = Model::new(policy.into(), table.network.clone()).unwrap();
-    let setup = ShardSetup::new(model.into(), &table.placement.owners, 1, None);
+    let setup = ShardSetup::new(model.into(), &table.placement.owners, ShardId(1), None);
     table.identity.encoding = Some(Encoding { hash: setup.compute_encoding_hash(), is_recompiled });
     table.setup = Some(setup.into());
     workers
@@ -54,7 +54,7 @@ fn run_workers(workers: &mut [Routing; 2]) -> usize {
         while let Some(output) = workers[index].poll_output() {
             if let RoutingOutput::Message { message, .. } = output {
                 byte_count += message.count_update_bytes();
-                workers[1 - index].handle_input(RoutingInput::Message(index as WorkerId + 1, message));
+                workers[1 - index].handle_input(RoutingInput::Message(ShardId(index as u32 + 1), message));
             }
         }
     }
@@ -88,7 +88,7 @@ fn panic_in_the_prepared_table_leaves_the_active_one() {
     let active = tables.active.clone().unwrap();
     let mut placement: Placement = tables.blobs.decode(active.placement).unwrap();
     // The engine panics if a router has no owner.
-    placement.owners = [1].into();
+    placement.owners = [ShardId(1)].into();
     tables.prepared =
         Some(Configuration { version: 2, placement: tables.blobs.insert(Blob::encode(&placement)), ..active });
     workers[0].handle_input(RoutingInput::Configure(tables));
