@@ -233,7 +233,7 @@ impl Routes<'_> {
     /// The best remaining offer is final, because the policy is strictly monotonic.
     fn find_path_without_failures(&self, target: RouterId) -> Option<Path> {
         let network = self.model.network();
-        let (arcs, routers) = (0..network.arc_count() as ArcId, 0..network.router_count() as RouterId);
+        let (arcs, routers) = (network.list_arcs(), 0..network.router_count() as RouterId);
         if arcs.clone().all(|arc| network.is_arc_up(arc)) && routers.clone().all(|id| network.is_router_live(id)) {
             return None;
         }

@@ -74,7 +74,7 @@ pub(crate) fn list_missing_groups(network: &Network, kinds: &[FailureKind]) -> i
 }
 
 fn has_shared_risk_groups(network: &Network) -> bool {
-    (0..network.link_count() as LinkId).any(|link| list_groups(network, link).next().is_some())
+    network.list_links().any(|link| list_groups(network, link).next().is_some())
         || (0..network.router_count() as RouterId).any(|router| list_router_groups(network, router).next().is_some())
 }
 
@@ -87,11 +87,11 @@ fn list_router_groups(network: &Network, router: RouterId) -> impl Iterator<Item
 }
 
 fn list_groups(network: &Network, link: LinkId) -> impl Iterator<Item = &str> {
-    split_groups([2 * link, 2 * link + 1].into_iter().filter_map(|arc| network.get_link_attribute(arc, SRLG_COLUMN)))
+    split_groups(link.arcs().into_iter().filter_map(|arc| network.get_link_attribute(arc, SRLG_COLUMN)))
 }
 
 fn list_live_links(network: &Network) -> impl Iterator<Item = LinkId> {
-    (0..network.link_count() as LinkId).filter(|link| network.is_arc_up(2 * link))
+    network.list_links().filter(|link| network.is_arc_up(link.forward_arc()))
 }
 
 /// Returns the single failures of `kind` among the links that are up and the live routers.
@@ -134,12 +134,13 @@ fn select_paired_links(&RouterTable { network, ref types }: &RouterTable, query:
                 SRLG_COLUMN => list_groups(network, *link).contains(&&*value),
                 column => {
                     let key = format!("link.{}", column.to_lowercase());
-                    let mut cells = (2 * link..2 * link + 2).filter_map(|arc| network.get_link_attribute(arc, column));
+                    let mut cells = link.arcs().into_iter().filter_map(|arc| network.get_link_attribute(arc, column));
                     cells.any(|cell| types.normalize_value(&key, cell) == types.normalize_value(&key, &value))
                 }
             })
         }
-        None => ![2 * link, 2 * link + 1]
+        None => !link
+            .arcs()
             .iter()
             .map(|&arc| network.get_router_attribute(network.get_receiver(arc), selector))
             .map(|cell| cell.map(|cell| types.normalize_value(&selector.to_lowercase(), cell)))
@@ -170,7 +171,7 @@ pub(crate) fn match_failures(
         Some((case.kind, types.normalize_value(column, case.name.as_ref()?).into_owned()))
     };
     let mut named: HashMap<_, _> = base_cases.filter_map(|case| Some((identify_group(&case)?, case.failure))).collect();
-    let match_link = |&link: &LinkId| Some(match_arc(network, 2 * link, base)? / 2);
+    let match_link = |&link: &LinkId| Some(match_arc(network, link.forward_arc(), base)?.link());
     let match_case = |case: &Case| match identify_group(case) {
         Some(key) => named.remove(&key).unwrap_or_default(),
         None => Failure { links: case.failure.links.iter().filter_map(match_link).collect(), routers: Vec::new() },
@@ -188,7 +189,8 @@ pub(crate) fn list_former_groups(kinds: &[FailureKind], table: &RouterTable, bas
     let cases = kinds.flat_map(|&kind| list_kind(&base_table, kind)).collect_vec();
     let current = match_failures(&cases, &base_table, network);
     let groups = cases.into_iter().zip(current).filter_map(|(Case { kind, failure: old, name }, current)| {
-        let links = old.links.iter().filter_map(|link| Some(match_arc(base, 2 * link, network)? / 2)).sorted();
+        let links =
+            old.links.iter().filter_map(|link| Some(match_arc(base, link.forward_arc(), network)?.link())).sorted();
         let routers = old.routers.iter().filter_map(|&router| network.find_router(base.get_router_name(router)));
         let failure = Failure { links: links.collect(), routers: routers.collect() };
         (failure != current).then_some((Case { kind, failure, name }, old))
@@ -209,7 +211,7 @@ impl Case {
     }
 
     pub(crate) fn format_name(&self, network: &Network) -> String {
-        let format_link = |&link: &LinkId| match identify_arc(network, 2 * link) {
+        let format_link = |&link: &LinkId| match identify_arc(network, link.forward_arc()) {
             (names, _, 1) => names.join(" "),
             (names, index, count) => format!("{} (link {} of {count})", names.join(" "), index + 1),
         };

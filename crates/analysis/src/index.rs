@@ -5,7 +5,7 @@ use crate::assertions::Checks;
 use crate::forwarding::ArcIndex;
 use crate::traffic::DemandIndex;
 use metaroute_engine::Model;
-use metaroute_network::{ArcId, Network, Rate, RouterId};
+use metaroute_network::{Network, Rate, RouterId};
 use metaroute_selector::{ColumnTypes, PrefixTree, REGION_COLUMN, RouterTable};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
@@ -78,7 +78,7 @@ impl NetworkIndex {
 
     /// Returns the capacity of each arc.
     pub(crate) fn load_capacities(&self) -> &Arc<[Option<Rate>]> {
-        let arcs = 0..self.network.arc_count() as ArcId;
+        let arcs = self.network.list_arcs();
         self.capacities.get_or_init(|| arcs.map(|arc| self.network.get_capacity(arc)).collect())
     }
 

@@ -18,15 +18,16 @@ const RESERVED_BLOCKS: [&str; 2] = ["169.254.0.0/16", "240.0.0.0/4"];
 
 /// Returns the address of the receiver of each arc.
 pub(crate) fn assign_addresses(network: &Network, links: &[LinkIdentity]) -> Result<Vec<IpAddr>, ExportError> {
-    let arcs = 0..network.arc_count() as ArcId;
+    let arcs = network.list_arcs();
     let read_link = |(arc, &link)| {
         read_link_addresses(network, arc, link).map_err(|message| create_link_error(network, arc, &message))
     };
     let addresses = arcs.clone().step_by(2).zip(links).map(read_link).collect::<Result<Vec<_>, _>>()?.into_flattened();
-    let duplicate = arcs.duplicates_by(|&arc| (network.get_receiver(arc), addresses[arc as usize ^ 1])).next();
+    let duplicate = arcs.duplicates_by(|&arc| (network.get_receiver(arc), addresses[arc.reverse().index()])).next();
     match duplicate {
         Some(arc) => {
-            let (router, address) = (network.get_router_name(network.get_receiver(arc)), addresses[arc as usize ^ 1]);
+            let (router, address) =
+                (network.get_router_name(network.get_receiver(arc)), addresses[arc.reverse().index()]);
             Err(create_link_error(network, arc, &format!("{router} already has a session with {address}")))
         }
         None => Ok(addresses),

@@ -5,7 +5,7 @@ use crate::prefix_sets::PrefixSets;
 use crate::render_block;
 use indexmap::IndexMap;
 use itertools::Itertools;
-use metaroute_network::{ArcContext, ArcId, Bindings, Network};
+use metaroute_network::{ArcContext, Bindings, Network};
 use metaroute_policy::ir::{Part, Predicate, Shared, Specializer, Statement, Translator, Update};
 use metaroute_policy::{ComponentId, Context, Program};
 
@@ -36,7 +36,7 @@ pub(crate) fn list_extensions(
         };
         Extension { denials: specialize(&mut denials), registers: registers.iter_mut().map(specialize).collect() }
     };
-    (0..network.arc_count() as ArcId).map(specialize_arc).collect()
+    network.list_arcs().map(specialize_arc).collect()
 }
 
 pub(crate) struct SharedFunction {

@@ -73,7 +73,7 @@ impl LinkRecords {
             let records = self.0.get(ends).map_or(&[][..], Vec::as_slice);
             let matches = match_rows(&group, records, &given_numbers, declared_columns)
                 .map_err(|message| create_link_error(network, group[0].arc, &message))?;
-            group.iter().zip(matches).for_each(|(row, number)| numbers[row.arc as usize / 2] = number);
+            group.iter().zip(matches).for_each(|(row, number)| numbers[row.arc.link().index()] = number);
         }
         let (mut previous, mut used_numbers, mut identities) =
             (std::mem::take(&mut self.0), HashSet::new(), Vec::new());
@@ -107,7 +107,7 @@ impl LinkRecords {
 fn list_rows(network: &Network) -> Result<Vec<Row<'_>>, ExportError> {
     let [_, table, _] = network.to_tables(&Default::default());
     let mut rows = Vec::new();
-    for (arc, row) in (0..).step_by(2).zip(table.rows) {
+    for (arc, row) in (0..).step_by(2).map(ArcId).zip(table.rows) {
         let names = [network.get_receiver(arc), network.get_sender(arc)].map(|router| network.get_router_name(router));
         let parse_number = |text: &str| {
             parse_integer(text)
@@ -192,6 +192,6 @@ fn orient_record(record: &LinkRecord, index: usize, rows: &[&Row], row_cells: &[
 }
 
 pub(crate) fn create_link_error(network: &Network, arc: ArcId, message: &str) -> ExportError {
-    let [router, neighbor] = [arc & !1, arc | 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
+    let [router, neighbor] = arc.link().arcs().map(|arc| network.get_router_name(network.get_receiver(arc)));
     ExportError::UnsupportedNetwork(format!("links.csv: link {router} {neighbor}: {message}"))
 }

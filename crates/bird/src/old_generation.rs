@@ -15,12 +15,12 @@ pub(crate) fn hash_section(section: &str) -> String {
 impl Export<'_> {
     /// Gives each session in `section`, which defines `generation` on `router`, the current addresses of its link.
     pub(crate) fn update_addresses(&self, router: RouterId, generation: u32, section: &str) -> String {
-        let arcs = self.network.get_incoming_arcs(router).iter().map(|&arc| arc as usize);
+        let arcs = self.network.get_incoming_arcs(router).iter();
         let addresses: HashMap<_, _> = arcs
-            .map(|arc| {
+            .map(|&arc| {
                 (
-                    format_session_start(generation, self.links[arc / 2].number),
-                    [self.addresses[arc], self.addresses[arc ^ 1]],
+                    format_session_start(generation, self.links[arc.link().index()].number),
+                    [arc, arc.reverse()].map(|arc| self.addresses[arc.index()]),
                 )
             })
             .collect();

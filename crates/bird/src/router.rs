@@ -101,11 +101,11 @@ impl Export<'_> {
         previous_sessions: &HashSet<&str>,
     ) -> String {
         let (scope, port) = (&self.encoding.scope, self.generation.get_port());
-        let (number, cost) = (self.links[arc as usize / 2].number, tie_index + 1);
+        let (number, cost) = (self.links[arc.link().index()].number, tie_index + 1);
         let name = format!("{scope}_link{number}");
-        let [local, neighbor] = [arc, arc ^ 1].map(|arc| {
+        let [local, neighbor] = [arc, arc.reverse()].map(|arc| {
             let asn = self.asns[self.network.get_receiver(arc) as usize];
-            format!("{} port {port} as {asn}", self.addresses[arc as usize])
+            format!("{} port {port} as {asn}", self.addresses[arc.index()])
         });
         let start = format_session_start(self.generation.number, number);
         let endpoints = format!("local {local};\nneighbor {neighbor};");
@@ -124,7 +124,7 @@ impl Export<'_> {
         format!(
             "# Neighbor {:?}.\nfilter {name}_extend\n{}\n\nprotocol bgp {name} {}",
             self.network.get_router_name(self.network.get_sender(arc)),
-            writer.render_filter(&self.extensions[arc as usize]),
+            writer.render_filter(&self.extensions[arc.index()]),
             render_block(std::iter::once(options).chain(channels))
         )
     }

@@ -65,7 +65,8 @@ impl Adjacency {
         let mut offsets = vec![0; 2 * node_count + 1];
         entries.clone().for_each(|(part, _)| offsets[part + 1] += 1);
         (0..2 * node_count).for_each(|part| offsets[part + 1] += offsets[part]);
-        let (mut sorted, mut ends) = (vec![(Edge::default(), 0); offsets[2 * node_count] as usize], offsets.clone());
+        let (mut sorted, mut ends) =
+            (vec![(Edge::default(), ArcId(0)); offsets[2 * node_count] as usize], offsets.clone());
         for (part, entry) in entries {
             sorted[ends[part] as usize] = entry;
             ends[part] += 1;

@@ -90,7 +90,7 @@ impl Graph {
                 .map(|model| (model.get_extension(arc), model.extensions.get_insertion(arc), model.get_operands(arc)));
             old != new || has_other_prefilter
         };
-        for (count, arc) in (0..network.arc_count() as ArcId).filter(is_changed).enumerate() {
+        for (count, arc) in network.list_arcs().filter(is_changed).enumerate() {
             let is_closed = [old, model].iter().any(|model| model.get_extension(arc) == Extensions::CLOSED);
             if is_closed || count > network.arc_count() / MAX_RELOADED_FRACTION {
                 return None;
@@ -128,9 +128,9 @@ impl Graph {
 
     /// Builds the graph that hosts every router. Each of `groups` replaces that of this graph.
     pub(crate) fn rebuild_full(&self, model: &Model, groups: Vec<Vec<RouterId>>, translation: &Translation) -> Self {
-        let find_prefilter_index = |arc| self.prefilters.indexes.get(translation.find_old_arc(arc)? as usize).copied();
+        let find_prefilter_index = |arc| self.prefilters.indexes.get(translation.find_old_arc(arc)?.index()).copied();
         let prefilter_indexes =
-            (0..model.network().arc_count() as ArcId).map(|arc| find_prefilter_index(arc).unwrap_or(NO_PREFILTER));
+            model.network().list_arcs().map(|arc| find_prefilter_index(arc).unwrap_or(NO_PREFILTER));
         Self::build_full(model, Schedule { groups, level_count: self.roles.level_count }, prefilter_indexes.collect())
     }
 
@@ -236,7 +236,7 @@ impl Graph {
                     iterate_lanes(routed & !offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
                 let is_permissive = refused_count as u32 * PERMISSIVE_ARC_FRACTION < offered.count_ones();
                 permissive_arcs.extend(is_permissive.then_some(self.outgoing.arcs[index]));
-                prefilter_indexes[self.outgoing.arcs[index] as usize] =
+                prefilter_indexes[self.outgoing.arcs[index].index()] =
                     block.choose_prefilter((model, self), (node, index), [routed, offered]);
                 let useful_count = iterate_lanes(offered).filter(|&lane| next_hops[lane] != Some(receiver)).count();
                 let is_dense = useful_count as u32 * DENSE_ARC_FRACTION > routed.count_ones();

@@ -127,7 +127,7 @@ impl Prefilters {
 }
 
 fn find_arc_prefilter(model: &Model, indexes: &[PrefilterIndex], arc: ArcId) -> Option<Instruction> {
-    let index = *indexes.get(arc as usize).filter(|&&index| index != NO_PREFILTER)?;
+    let index = *indexes.get(arc.index()).filter(|&&index| index != NO_PREFILTER)?;
     find_prefilter(&model.extensions.code, model.get_extension(arc), index)
 }
 

@@ -27,7 +27,7 @@ pub(crate) struct Bundles {
 
 impl Bundles {
     pub(crate) fn new(network: &Network) -> Self {
-        let (mut items, mut arcs) = (Vec::new(), Vec::new());
+        let (mut items, mut arcs) = (Vec::new(), Vec::<ArcId>::new());
         for receiver in 0..network.router_count() as RouterId {
             let has_same_sender = |&left: &ArcId, &right: &ArcId| network.get_sender(left) == network.get_sender(right);
             let mut first_slot = FIRST_ARC_SLOT;
@@ -41,7 +41,7 @@ impl Bundles {
             }
         }
         let mut bits = vec![NO_BIT; if arcs.is_empty() { 0 } else { network.arc_count() }];
-        (0..).zip(&arcs).for_each(|(bit, &arc)| bits[arc as usize] = bit);
+        (0..).zip(&arcs).for_each(|(bit, &arc)| bits[arc.index()] = bit);
         Self { items, arcs, bits }
     }
 
@@ -59,7 +59,7 @@ impl Bundles {
 
     #[inline]
     pub(crate) fn find_bit(&self, arc: ArcId) -> Option<u32> {
-        self.bits.get(arc as usize).copied().filter(|&bit| bit != NO_BIT)
+        self.bits.get(arc.index()).copied().filter(|&bit| bit != NO_BIT)
     }
 
     pub(crate) fn get_arc(&self, bit: u32) -> ArcId {

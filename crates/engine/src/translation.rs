@@ -46,7 +46,7 @@ impl<'a> Translation<'a> {
     }
 
     pub(crate) fn find_old_arc(&self, arc: ArcId) -> Option<ArcId> {
-        self.maps.as_ref().map_or(Some(arc), |maps| maps.arcs[arc as usize])
+        self.maps.as_ref().map_or(Some(arc), |maps| maps.arcs[arc.index()])
     }
 
     /// Converts `values`, which has `width` entries for each old arc, to the new arcs. An added arc gets the default.
@@ -55,7 +55,7 @@ impl<'a> Translation<'a> {
         let mut result = vec![T::default(); maps.arcs.len() * width];
         for (entries, old_arc) in result.chunks_mut(width).zip(&maps.arcs) {
             if let Some(old_arc) = *old_arc {
-                entries.copy_from_slice(&values[old_arc as usize * width..][..width]);
+                entries.copy_from_slice(&values[old_arc.index() * width..][..width]);
             }
         }
         result
@@ -63,7 +63,7 @@ impl<'a> Translation<'a> {
 
     /// Returns the slot of `old_arc` in the new network, unless it has been removed or the topology is the same.
     pub(crate) fn find_new_slot(&self, old_arc: ArcId) -> Option<u32> {
-        Some(self.maps.as_ref()?.slots[old_arc as usize]).filter(|&slot| slot != PROHIBITED_SLOT)
+        Some(self.maps.as_ref()?.slots[old_arc.index()]).filter(|&slot| slot != PROHIBITED_SLOT)
     }
 
     #[inline]
@@ -102,7 +102,7 @@ impl<'a> Translation<'a> {
         for &old_router in &maps.irregular_routers {
             let (router, old_slot) = (maps.routers[old_router as usize], table.get_slot(old_router as usize));
             let slot = match Selection::from_slot(self.old, old_router, old_slot) {
-                Selection::Learned(arc) => maps.slots[arc as usize],
+                Selection::Learned(arc) => maps.slots[arc.index()],
                 _ => router.map_or(PROHIBITED_SLOT, |_| old_slot),
             };
             if slot == PROHIBITED_SLOT && old_slot != PROHIBITED_SLOT {
@@ -113,7 +113,7 @@ impl<'a> Translation<'a> {
         }
         let find_bit = |old_arc: ArcId| {
             let router = maps.routers[self.old.get_receiver(old_arc) as usize]?;
-            let index = maps.slots[old_arc as usize].checked_sub(FIRST_ARC_SLOT)?;
+            let index = maps.slots[old_arc.index()].checked_sub(FIRST_ARC_SLOT)?;
             format.bundles.find_bit(self.new.get_incoming_arcs(router)[index as usize])
         };
         let ties = Ties::default().set_bits(table.list_ties().filter_map(find_bit).map(|bit| (bit, true)));
@@ -132,13 +132,13 @@ impl Maps {
             let old_arcs = old.get_incoming_arcs(old_router).iter().filter_map(get_sender);
             let pairs = old_arcs.merge_join_by(new_arcs, |(_, sender), (_, arc)| sender.cmp(&new.get_sender(**arc)));
             for ((old_arc, _), (slot, &arc)) in pairs.filter_map(|pair| pair.both()) {
-                (arcs[arc as usize], slots[old_arc as usize]) = (Some(old_arc), slot);
+                (arcs[arc.index()], slots[old_arc.index()]) = (Some(old_arc), slot);
             }
         }
         let is_regular = |router: RouterId| {
             let mut old_slots = (FIRST_ARC_SLOT..).zip(old.get_incoming_arcs(router));
             routers[router as usize].is_some()
-                && old_slots.all(|(slot, &arc)| slots[arc as usize] == slot && slot <= 0xff)
+                && old_slots.all(|(slot, &arc)| slots[arc.index()] == slot && slot <= 0xff)
         };
         let single_runs = routers.iter().enumerate().filter_map(|(old, &new)| Some((old..old + 1, new? as usize)));
         let runs =

@@ -8,7 +8,7 @@ use bgpkit_parser::models::{Community, MetaCommunity};
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::{ArcId, Network, NetworkFiles, RouterId, parse_integer, parse_prefix, parse_table};
+use metaroute_network::{Network, NetworkFiles, RouterId, parse_integer, parse_prefix, parse_table};
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::{net::IpAddr, path::Path};
 
@@ -103,7 +103,7 @@ impl Peers {
     fn new(network: &Network) -> Self {
         let mut peers = Self { by_address: HashMap::default(), by_asn: HashMap::default() };
         // An even arc is its row of `links.csv` as it is written.
-        for arc in (0..network.arc_count() as ArcId).step_by(2) {
+        for arc in network.list_forward_arcs() {
             for (column, router) in
                 [("router_address", network.get_receiver(arc)), ("neighbor_address", network.get_sender(arc))]
             {

@@ -44,7 +44,7 @@ impl Network {
 
     fn set_links_down(&mut self, router: &str, neighbor: &str, is_down: bool) -> Result<(), Problem> {
         for arc in self.require_arcs(router, neighbor)? {
-            self.faults.make_mut().is_link_down[arc as usize / 2] = is_down;
+            self.faults.make_mut().is_link_down[arc.link().index()] = is_down;
         }
         Ok(())
     }
@@ -63,8 +63,8 @@ impl Network {
             .collect::<Result<Vec<_>, _>>()?;
         pairs.iter().try_for_each(|(column, value)| self.validate_link_value(column, value))?;
         let table = self.arcs.make_mut();
-        for (arc, values) in arcs.into_iter().flat_map(|arc| [(arc, &forward), (arc ^ 1, &reverse)]) {
-            let profile = &mut table.profiles[arc as usize];
+        for (arc, values) in arcs.into_iter().flat_map(|arc| [(arc, &forward), (arc.reverse(), &reverse)]) {
+            let profile = &mut table.profiles[arc.index()];
             let old_texts: Vec<_> = table.attributes.list_texts(*profile).map(str::to_owned).collect();
             let texts = values.iter().zip(&old_texts).map(|(value, old_text)| value.unwrap_or(old_text));
             *profile = table.attributes.intern_profile(texts, None);

@@ -24,7 +24,7 @@ impl Bindings {
     /// Returns the value of a link attribute in the direction `arc`.
     #[inline]
     pub fn get_link_value(&self, attribute: AttributeId, arc: ArcId) -> Value {
-        self.values[attribute][arc as usize]
+        self.values[attribute][arc.index()]
     }
 
     /// Returns the value of a router attribute.
@@ -63,8 +63,8 @@ impl Bindings {
     /// `id` is the attribute with [`AttributeSource::ClosedSession`].
     pub(crate) fn with_closed_sessions(&self, id: AttributeId, closed_sessions: Vec<ClosedSession>) -> Self {
         let (mut bindings, mut column) = (Self { closed_sessions, ..self.clone() }, vec![0; self.values[id].len()]);
-        let arcs = bindings.closed_sessions.iter().flat_map(|session| [session.arc, session.arc ^ 1]);
-        arcs.for_each(|arc| column[arc as usize] = 1);
+        let arcs = bindings.closed_sessions.iter().flat_map(|session| [session.arc, session.arc.reverse()]);
+        arcs.for_each(|arc| column[arc.index()] = 1);
         bindings.values[id] = column.into();
         bindings
     }
@@ -145,7 +145,7 @@ impl Network {
                 }
                 AttributeSource::Reversed(name) => {
                     let column = &values[find_reversed_attribute(program, name, &attribute.domain)];
-                    values[id] = (0..column.len()).map(|arc| column[arc ^ 1]).collect();
+                    values[id] = ArcId::list_first(column.len()).map(|arc| column[arc.reverse().index()]).collect();
                 }
                 AttributeSource::ClosedSession => values[id] = vec![0; self.arc_count()].into(),
                 _ => {}

@@ -64,7 +64,7 @@ impl Network {
     pub fn list_events_in_force(&self) -> Vec<Event> {
         let mut events = Vec::new();
         if self.faults.is_edited() || self.arcs.is_edited() {
-            (0..self.link_count() as ArcId).for_each(|link| self.push_link_events(2 * link, &mut events));
+            self.list_links().for_each(|link| self.push_link_events(link.forward_arc(), &mut events));
         }
         let crashed = (0..self.router_count() as RouterId).filter(|&router| !self.is_router_live(router));
         events.extend(crashed.map(|router| Event::RouterCrash { router: self.get_router_name(router).to_owned() }));
@@ -90,7 +90,7 @@ impl Network {
             let [router, neighbor] = get_names();
             events.push(Event::LinkSet { router, neighbor, attributes });
         }
-        if self.faults.is_link_down[arc as usize / 2] {
+        if self.faults.is_link_down[arc.link().index()] {
             let [router, neighbor] = get_names();
             events.push(Event::LinkDown { router, neighbor });
         }
@@ -101,10 +101,10 @@ impl Network {
         let (attributes, current, original) =
             (&self.arcs.attributes, &self.arcs.profiles, &self.arcs.original().profiles);
         let is_changed = |column| {
-            let mut arcs = parallel_arcs.iter().flat_map(|&arc| [arc as usize, arc as usize ^ 1]);
+            let mut arcs = parallel_arcs.iter().flat_map(|&arc| [arc.index(), arc.reverse().index()]);
             arcs.any(|arc| attributes.get_cell(current[arc], column) != attributes.get_cell(original[arc], column))
         };
-        let profile = current[parallel_arcs[0] as usize];
+        let profile = current[parallel_arcs[0].index()];
         (attributes.columns().iter().enumerate())
             .filter(|&(column, _)| is_changed(column))
             .map(|(column, name)| (name.clone(), attributes.get_text(profile, column).to_owned()))

@@ -41,7 +41,7 @@ impl BoundColumns<'_> {
         let relations = self.find_column(Scope::Link, "relation").iter().map(find_relation).collect_vec();
         // The arcs over which each AS learns from a customer.
         let mut customer_arcs = vec![Vec::new(); ids.len()];
-        for (arc, &relation) in (0..).zip(&relations) {
+        for (arc, &relation) in (0..).map(ArcId).zip(&relations) {
             let ([own, other], relation) = (get_ends(arc), relation.expect("the type checker admits only relations"));
             if (own == other) != (relation == Relation::Internal) {
                 let ([router, neighbor], column) = (self.describe_link(arc), hierarchy.as_column.clone());
@@ -96,9 +96,9 @@ impl BoundColumns<'_> {
                 originations.map(|origination| (origination.router, origination.profile)).find_map(find_outside);
             return problem.map_or(Ok(()), |problem| Err(problem.locate(DESTINATIONS_FILE, None)));
         };
-        for arc in relations.iter().positions(|&own| own == Some(relation)).map(|index| index as ArcId) {
+        for arc in relations.iter().positions(|&own| own == Some(relation)).map(ArcId::from_index) {
             let index = match column.scope {
-                Scope::Link => arc,
+                Scope::Link => arc.0,
                 _ if column.is_of_neighbor => network.get_sender(arc),
                 _ => network.get_receiver(arc),
             };

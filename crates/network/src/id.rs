@@ -11,6 +11,18 @@ macro_rules! define_id {
         pub struct $name(pub u32);
 
         impl $name {
+            /// The id of the item at `index`, which must fit in `u32`.
+            #[inline(always)]
+            pub const fn from_index(index: usize) -> Self {
+                Self(index as u32)
+            }
+
+            /// Lists the ids whose index is below `count`, in ascending order.
+            #[inline]
+            pub fn list_first(count: usize) -> impl DoubleEndedIterator<Item = Self> + ExactSizeIterator + Clone {
+                (0..count as u32).map(Self)
+            }
+
             /// The id as an index of a slice.
             #[inline(always)]
             pub const fn index(self) -> usize {

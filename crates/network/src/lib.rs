@@ -30,6 +30,7 @@ mod hash;
 mod hierarchy;
 mod id;
 mod interner;
+mod link_ids;
 mod links;
 mod load_destinations;
 mod near_misses;
@@ -56,6 +57,7 @@ pub use event_script::{EventScript, Phase, ScriptLine, ScriptLineKind};
 pub use files::{NetworkFiles, write_files};
 pub use generate::{GeneratedNetwork, GeneratorError, GeneratorOptions, generate_network};
 pub use hash::hash_text;
+pub use link_ids::{ArcId, LinkId};
 pub use links::mirror_relation;
 pub use network::Network;
 pub use parts::NetworkPart;
@@ -67,10 +69,6 @@ pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_u
 
 /// The index of a router in the byte order of names, so that comparing ids is the tie-break.
 pub type RouterId = u32;
-/// The index of a row of `links.csv`.
-pub type LinkId = u32;
-/// One direction of a link: over `2 * link`, `router` learns from `neighbor`; `arc ^ 1` is the reverse.
-pub type ArcId = u32;
 /// The index of a prefix: those of `destinations.csv` in ascending order, then those that events added.
 pub type DestinationId = u32;
 /// Identifies a distinct tuple of attribute cells.

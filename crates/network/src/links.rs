@@ -33,9 +33,10 @@ pub(crate) struct Graph {
 impl Graph {
     fn new(routers: &Routers, receivers: Vec<RouterId>) -> Self {
         let names = &routers.names;
-        let hash_arc = |arc: usize| hash_next_hop(names.get(receivers[arc]), names.get(receivers[arc ^ 1]));
+        let hash_arc =
+            |arc: ArcId| hash_next_hop(names.get(receivers[arc.index()]), names.get(receivers[arc.reverse().index()]));
         let (arc_hashes, (origin_hashes, (sorted_arcs, offsets))) = rayon::join(
-            || (0..receivers.len()).into_par_iter().with_min_len(1024).map(hash_arc).collect(),
+            || (0..receivers.len()).into_par_iter().with_min_len(1024).map(ArcId::from_index).map(hash_arc).collect(),
             || (names.iter().map(|name| hash_next_hop(name, name)).collect(), sort_arcs(names.len(), &receivers)),
         );
         Self { receivers, sorted_arcs, offsets, arc_hashes, origin_hashes }
@@ -52,13 +53,13 @@ fn sort_arcs(router_count: usize, receivers: &[RouterId]) -> (Vec<ArcId>, Vec<u3
     let mut offsets = vec![0; router_count + 1];
     receivers.iter().for_each(|&receiver| offsets[receiver as usize] += 1);
     (1..=router_count).for_each(|router| offsets[router] += offsets[router - 1]);
-    let mut arcs = vec![0; receivers.len()];
-    for (arc, &receiver) in (0..).zip(receivers) {
+    let mut arcs = vec![ArcId(0); receivers.len()];
+    for (arc, &receiver) in (0..).map(ArcId).zip(receivers) {
         offsets[receiver as usize] -= 1;
         arcs[offsets[receiver as usize] as usize] = arc;
     }
     for (&start, &end) in offsets.iter().tuple_windows() {
-        arcs[start as usize..end as usize].sort_unstable_by_key(|&arc: &ArcId| (receivers[arc as usize ^ 1], arc));
+        arcs[start as usize..end as usize].sort_unstable_by_key(|&arc: &ArcId| (receivers[arc.reverse().index()], arc));
     }
     (arcs, offsets)
 }

@@ -4,7 +4,7 @@ use crate::destinations::{OriginTable, Origination, PrefixTable};
 use crate::links::{ArcAttributes, Graph};
 use crate::overlay::Overlay;
 use crate::routers::Routers;
-use crate::{ArcId, Demands, DestinationId, Event, OriginSetId, RouterId};
+use crate::{ArcId, Demands, DestinationId, Event, LinkId, OriginSetId, RouterId};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use std::{net::IpAddr, sync::Arc};
@@ -82,16 +82,34 @@ impl Network {
         self.graph.receivers.len()
     }
 
+    /// Lists all links, up or not.
+    #[inline]
+    pub fn list_links(&self) -> impl DoubleEndedIterator<Item = LinkId> + ExactSizeIterator + Clone + use<> {
+        LinkId::list_first(self.link_count())
+    }
+
+    /// Lists both arcs of all links, in ascending order.
+    #[inline]
+    pub fn list_arcs(&self) -> impl DoubleEndedIterator<Item = ArcId> + ExactSizeIterator + Clone + use<> {
+        ArcId::list_first(self.arc_count())
+    }
+
+    /// Lists the forward arc of each link.
+    #[inline]
+    pub fn list_forward_arcs(&self) -> impl DoubleEndedIterator<Item = ArcId> + ExactSizeIterator + Clone + use<> {
+        self.list_links().map(LinkId::forward_arc)
+    }
+
     /// Returns the router that learns over `arc`.
     #[inline]
     pub fn get_receiver(&self, arc: ArcId) -> RouterId {
-        self.graph.receivers[arc as usize]
+        self.graph.receivers[arc.index()]
     }
 
     /// Returns the router that offers over `arc`.
     #[inline]
     pub fn get_sender(&self, arc: ArcId) -> RouterId {
-        self.get_receiver(arc ^ 1)
+        self.get_receiver(arc.reverse())
     }
 
     /// Returns the arcs over which `router` learns, up or not, in tie-break order: by sender, then by row.
@@ -110,7 +128,7 @@ impl Network {
     /// Returns true if the link is neither down nor cut, and both of its routers are live.
     #[inline]
     pub fn is_arc_up(&self, arc: ArcId) -> bool {
-        let link = arc as usize / 2;
+        let link = arc.link().index();
         !(self.faults.is_link_down[link] || self.faults.is_link_cut[link])
             && self.is_router_live(self.get_receiver(arc))
             && self.is_router_live(self.get_sender(arc))
@@ -123,13 +141,13 @@ impl Network {
 
     /// Returns a cell of `links.csv` as it applies to `arc`; `None` if it is empty or there is no such column.
     pub fn get_link_attribute(&self, arc: ArcId, column: &str) -> Option<&str> {
-        self.arcs.attributes.find_text(self.arcs.profiles[arc as usize], column)
+        self.arcs.attributes.find_text(self.arcs.profiles[arc.index()], column)
     }
 
     /// Returns `h("receiver sender")`, the digest factor of a route learned over `arc`.
     #[inline]
     pub fn get_arc_hash(&self, arc: ArcId) -> u64 {
-        self.graph.arc_hashes[arc as usize]
+        self.graph.arc_hashes[arc.index()]
     }
 
     /// Returns true if every [`RouterId`] and [`ArcId`] means the same in `other`. Attributes and faults may differ.

@@ -45,7 +45,7 @@ impl Network {
                 Problem::OutsideDeclaration { attribute, value: text.to_owned(), domain }.locate(LINKS_FILE, None)
             }))
         };
-        let mut sessions: Vec<_> = (0..self.arc_count() as ArcId).filter_map(parse_limit).try_collect()?;
+        let mut sessions: Vec<_> = self.list_arcs().filter_map(parse_limit).try_collect()?;
         let mut row_counts = vec![0; self.router_count()];
         let destinations = self.list_destinations().take_while(|_| !sessions.is_empty());
         for origination in destinations.flat_map(|destination| self.get_originations(destination)) {

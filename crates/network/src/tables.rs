@@ -123,7 +123,7 @@ impl Network {
         };
         let has_same_arc = compare_profiles(&self.arcs.attributes, &other.arcs.attributes);
         let is_same_link = |(&own, &others): (&ArcId, &ArcId)| {
-            let [own, others] = [own as usize, others as usize];
+            let [own, others] = [own.index(), others.index()];
             let is_same =
                 |flip: usize| has_same_arc(self.arcs.profiles[own ^ flip], other.arcs.profiles[others ^ flip]);
             own % 2 == others % 2 && is_same(0) && is_same(1)
@@ -178,7 +178,7 @@ impl Network {
             (0..).zip(&self.routers.profiles).filter(|&(router, _)| has_router(router)).map(|(router, &profile)| {
                 InventoryRow::new(self.get_router_name(router).to_owned(), list_cells(routers, profile).skip(1))
             });
-        let links = (0 as ArcId..).step_by(2).zip(self.arcs.profiles.iter().tuples());
+        let links = (0..).step_by(2).map(ArcId).zip(self.arcs.profiles.iter().tuples());
         let link_rows = links.filter(|&(arc, _)| has_link(arc)).map(|(arc, (&forward, &reverse))| {
             let key =
                 [self.get_receiver(arc), self.get_sender(arc)].map(|router| self.get_router_name(router)).join(" ");

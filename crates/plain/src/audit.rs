@@ -38,7 +38,7 @@ mod tests {
 
     use metaroute_engine::Selection::{Learned, Originated};
     use metaroute_engine::ViolationKind::{ForwardingLoop, NotBest, WrongExtension};
-    use metaroute_network::Network;
+    use metaroute_network::{ArcId, Network};
 
     use super::*;
 
@@ -50,7 +50,7 @@ mod tests {
                 .unwrap();
         let bindings = network.bind(&policy.program).unwrap();
         let rules = Rules::new(&policy.program, &network, &bindings, 0);
-        let stable = rules.restore_routes(&[Originated, Learned(0), Learned(2)]);
+        let stable = rules.restore_routes(&[Originated, Learned(ArcId(0)), Learned(ArcId(2))]);
         assert_eq!(audit_routes(&rules, &stable).violations, []);
 
         let audit_with = |router: usize, route: Option<Route>| {
@@ -58,12 +58,12 @@ mod tests {
             routes[router] = route.map(Rc::new);
             audit_routes(&rules, &routes).violations[0]
         };
-        let create_detour = || rules.extend_route(4, &stable[1]);
-        let mut wrong_weight = rules.extend_route(2, &stable[0]).unwrap();
+        let create_detour = || rules.extend_route(ArcId(4), &stable[1]);
+        let mut wrong_weight = rules.extend_route(ArcId(2), &stable[0]).unwrap();
         wrong_weight.weight = rules.originate_route(0).unwrap().weight.clone();
         assert_eq!(audit_with(2, None), (2, NotBest));
         assert_eq!(audit_with(2, create_detour()), (2, NotBest));
         assert_eq!(audit_with(2, Some(wrong_weight)), (2, WrongExtension));
-        assert_eq!(audit_with(0, rules.extend_route(3, &create_detour().map(Rc::new))), (0, ForwardingLoop));
+        assert_eq!(audit_with(0, rules.extend_route(ArcId(3), &create_detour().map(Rc::new))), (0, ForwardingLoop));
     }
 }

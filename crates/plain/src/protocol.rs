@@ -57,7 +57,7 @@ impl<'a> Protocol<'a> {
             is_queued: vec![false; network.arc_count()],
             route_change_count: 0,
         };
-        for arc in (0..network.arc_count() as ArcId).filter(|&arc| network.is_arc_up(arc)) {
+        for arc in network.list_arcs().filter(|&arc| network.is_arc_up(arc)) {
             if old_network.is_arc_up(arc) {
                 protocol.deliver_update(arc);
             } else {
@@ -112,20 +112,20 @@ impl<'a> Protocol<'a> {
     }
 
     fn queue_update(&mut self, arc: ArcId) {
-        if self.rules.network.is_arc_up(arc) && !std::mem::replace(&mut self.is_queued[arc as usize], true) {
+        if self.rules.network.is_arc_up(arc) && !std::mem::replace(&mut self.is_queued[arc.index()], true) {
             self.queues[self.schedule.get_slot(arc)].push(arc);
         }
     }
 
     fn deliver_update(&mut self, arc: ArcId) {
-        self.is_queued[arc as usize] = false;
-        self.received[arc as usize] = self.routes[self.rules.network.get_sender(arc) as usize].clone();
+        self.is_queued[arc.index()] = false;
+        self.received[arc.index()] = self.routes[self.rules.network.get_sender(arc) as usize].clone();
     }
 
     /// The offers on the other arcs matter only if the next hop's offer has become worse.
     fn handle_updates(&mut self, router: RouterId, arcs: &[ArcId]) {
         let selected = self.routes[router as usize].as_deref();
-        let offers = arcs.iter().filter_map(|&arc| self.rules.extend_route(arc, &self.received[arc as usize]));
+        let offers = arcs.iter().filter_map(|&arc| self.rules.extend_route(arc, &self.received[arc.index()]));
         match self.rules.find_best_route(selected, offers) {
             Some(route) if Some(&route) != selected => self.install_route(router, Some(route)),
             None if selected.and_then(Route::get_arc).is_some_and(|arc| arcs.contains(&arc)) => {
@@ -136,7 +136,7 @@ impl<'a> Protocol<'a> {
     }
 
     fn reselect_route(&mut self, router: RouterId) {
-        let route = self.rules.select_route(router, |arc| &self.received[arc as usize]);
+        let route = self.rules.select_route(router, |arc| &self.received[arc.index()]);
         if route.as_ref() != self.routes[router as usize].as_deref() {
             self.install_route(router, route);
         }
@@ -145,7 +145,7 @@ impl<'a> Protocol<'a> {
     fn install_route(&mut self, router: RouterId, route: Option<Route>) {
         self.routes[router as usize] = route.map(Rc::new);
         self.route_change_count += 1;
-        self.rules.network.get_incoming_arcs(router).iter().for_each(|arc| self.queue_update(arc ^ 1));
+        self.rules.network.get_incoming_arcs(router).iter().for_each(|arc| self.queue_update(arc.reverse()));
     }
 }
 

@@ -54,7 +54,8 @@ impl<'a> Rules<'a> {
     pub(crate) fn extend_route(&self, arc: ArcId, advertisement: &RouteEntry) -> Option<Route> {
         let Self { network, destination, .. } = *self;
         let version @ Version { program, bindings } = self.get_version(network.get_receiver(arc));
-        let tail = advertisement.as_ref().filter(|tail| tail.get_arc() != Some(arc ^ 1) && network.is_arc_up(arc))?;
+        let tail =
+            advertisement.as_ref().filter(|tail| tail.get_arc() != Some(arc.reverse()) && network.is_arc_up(arc))?;
         let context = ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) };
         let received = version.import_weight(&tail.weight, self.get_version(tail.router))?;
         let weight = program.extend(&received, &context).ok()?;
@@ -101,7 +102,7 @@ impl<'a> Rules<'a> {
         while let Some(route) = stack.pop() {
             let router = route.router;
             routes[router as usize] = Some(Rc::new(route));
-            for arc in self.network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1) {
+            for arc in self.network.get_incoming_arcs(router).iter().map(|arc| arc.reverse()) {
                 if selections[self.network.get_receiver(arc) as usize] == Selection::Learned(arc) {
                     stack.extend(self.extend_route(arc, &routes[router as usize]));
                 }

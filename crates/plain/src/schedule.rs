@@ -24,6 +24,6 @@ impl Schedule {
     }
 
     pub(crate) fn get_slot(&self, arc: ArcId) -> usize {
-        self.slots[arc as usize].into()
+        self.slots[arc.index()].into()
     }
 }

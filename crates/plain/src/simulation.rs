@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 use metaroute_engine::{Classes, Findings, Model, Progress, Selection, Totals};
-use metaroute_network::{ArcId, DestinationId, RouterId};
+use metaroute_network::{DestinationId, RouterId};
 use metaroute_policy::Scope;
 use rayon::prelude::*;
 
@@ -194,7 +194,7 @@ fn has_same_routers_and_links(old_model: &Model, new_model: &Model) -> bool {
     let (old, new) = (old_model.network(), new_model.network());
     let attributes = new_model.policy().program.attributes.iter().filter(|attribute| attribute.scope == Scope::Link);
     let mut columns = attributes.filter_map(|attribute| attribute.get_column());
-    let list_arcs = || 0..new.arc_count() as ArcId;
+    let list_arcs = || new.list_arcs();
     (0..new.router_count() as RouterId).all(|router| old.is_router_live(router) == new.is_router_live(router))
         && list_arcs().all(|arc| old.is_arc_up(arc) == new.is_arc_up(arc))
         && columns.all(|column| {

@@ -14,7 +14,7 @@ use metaroute_testing::{
 use rand::Rng;
 
 fn apply_random_event(rng: &mut TestRng, network: &mut Network) {
-    let arc = rng.random_range(0..network.arc_count() as ArcId);
+    let arc = ArcId(rng.random_range(0..network.arc_count() as u32));
     let [router, neighbor] = [network.get_receiver(arc), network.get_sender(arc)].map(|id| network.get_router_name(id));
     let number = rng.random_range(1..7);
     let event = match rng.random_range(0..4) {
@@ -71,7 +71,7 @@ fn no_route_contradicts_a_proved_claim() {
         let (bindings, oracle) = (&network.bind(program).unwrap(), Oracle::solve(program, network));
         let query_program = claims.build_query_program(bindings.symbols());
         let mut prover = ClaimProver::new(&claims, &query_program);
-        for (index, arc) in itertools::iproduct!(0..rules.len(), 0..network.arc_count() as ArcId) {
+        for (index, arc) in itertools::iproduct!(0..rules.len(), network.list_arcs()) {
             let create_context = |prefix| ArcContext { program, network, bindings, arc, prefix };
             if !claims.is_session(rules[index].0, &create_context(Default::default())) {
                 continue;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use metaroute_engine::{Model, Progress};
-use metaroute_network::Network;
+use metaroute_network::{ArcId, Network};
 use metaroute_plain::Options;
 use metaroute_testing::{
     Oracle, TestRng, compile_policy, create_rng, for_each_seed, generate_hierarchy_network, generate_hierarchy_policies,
@@ -12,7 +12,7 @@ use rand::Rng;
 
 /// Takes a link down, or turns a customer into a peer, which can change the levels of many ASes.
 fn apply_random_event(rng: &mut TestRng, network: &mut Network) {
-    let arc = rng.random_range(0..network.arc_count() as u32);
+    let arc = ArcId(rng.random_range(0..network.arc_count() as u32));
     let [router, neighbor] = [network.get_receiver(arc), network.get_sender(arc)].map(|id| network.get_router_name(id));
     let event = match network.get_link_attribute(arc, "relation") != Some("internal") && rng.random() {
         true => format!("link-set {router} {neighbor} relation=peer preference=90"),

@@ -54,7 +54,7 @@ impl Connectivity {
             is_hosted(router) && is_hosted(neighbor) && !self.is_connected(get_owner(router), get_owner(neighbor))
         };
         let routers = (0..network.router_count() as u32).filter(|&router| network.is_router_live(router));
-        let arcs = (0..network.arc_count() as u32).step_by(2).filter(|&arc| network.is_arc_up(arc));
+        let arcs = network.list_forward_arcs().filter(|&arc| network.is_arc_up(arc));
         let links = arcs.map(|arc| [network.get_receiver(arc), network.get_sender(arc)]);
         let missing_shards = placement.members.keys().filter(|shard| !self.members.contains(shard));
         let partitions = Vec::from_iter(self.list_components(placement).iter().map(|shards| roster.list_nodes(shards)));

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
 
-use metaroute_network::Network;
+use metaroute_network::{ArcId, Network};
 use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
@@ -44,15 +44,15 @@ impl From<&Network> for Topology {
             let region_count = indexes.len();
             *indexes.entry(network.get_router_attribute(router, "region")).or_insert(region_count)
         });
-        let arcs = (0..network.arc_count() as u32).step_by(2);
+        let arcs = network.list_forward_arcs();
         // Most policies accept only a customer's or a peer's own routes from it.
         let estimate_percent =
             |arc| match network.get_link_attribute(arc, "relation").map(str::to_ascii_lowercase).as_deref() {
                 Some("customer" | "peer") => 3,
                 _ => 100,
             };
-        let create_link = |arc: u32| {
-            let arcs = [arc ^ 1, arc];
+        let create_link = |arc: ArcId| {
+            let arcs = [arc.reverse(), arc];
             TopologyLink {
                 routers: arcs.map(|arc| network.get_sender(arc)),
                 offered_percents: arcs.map(estimate_percent),

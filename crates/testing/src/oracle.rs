@@ -70,7 +70,7 @@ impl Oracle {
     #[track_caller]
     pub fn assert_ranks_rise(&self, program: &Program) {
         let (network, bindings) = (&self.network, &self.network.bind(program).unwrap());
-        for (arc, destination) in itertools::iproduct!(0..network.arc_count() as ArcId, network.list_destinations()) {
+        for (arc, destination) in itertools::iproduct!(network.list_arcs(), network.list_destinations()) {
             let Some(route) = self.get_route(network.get_sender(arc), destination) else { continue };
             let context = ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) };
             let extension = program.extend(&route.weight, &context).ok();
@@ -135,7 +135,7 @@ fn solve_destination(
         if routes[router as usize].is_some() {
             continue;
         }
-        for arc in network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1) {
+        for arc in network.get_incoming_arcs(router).iter().map(|arc| arc.reverse()) {
             let receiver = network.get_receiver(arc);
             if routes[receiver as usize].is_none()
                 && network.is_arc_up(arc)

@@ -1,6 +1,6 @@
 //! The generators yield valid input that covers the language, and routes that are worth comparing.
 
-use metaroute_network::Network;
+use metaroute_network::{ArcId, Network};
 use metaroute_testing::*;
 
 const SCALES: [Scale; 3] = [Scale::Small, Scale::Medium, Scale::Large];
@@ -57,5 +57,5 @@ fn oracle_breaks_ties_by_origination_then_name_then_row() {
     let oracle =
         Oracle::solve(&policy.program, &Network::from_csv("name\nd\nc\nb\na\ne", links, destinations).unwrap());
     let paths: Vec<_> = (0..5).map(|router| oracle.get_path(router, 0)).collect();
-    assert_eq!(paths, [Some(vec![]), Some(vec![6]), Some(vec![]), Some(vec![3, 6]), None]);
+    assert_eq!(paths, [Some(vec![]), Some(vec![ArcId(6)]), Some(vec![]), Some(vec![ArcId(3), ArcId(6)]), None]);
 }

@@ -42,7 +42,7 @@ impl AlternativeGraph {
                     let receiver = network.get_sender(arc) as usize;
                     let transit_triggers =
                         [is_inside[receiver] & !is_inside[sender], is_inside[sender] & !is_inside[receiver]];
-                    let triggers = [transit_triggers, valley_triggers[arc as usize ^ 1]];
+                    let triggers = [transit_triggers, valley_triggers[arc.reverse().index()]];
                     if triggers != [[false; 2]; 2] {
                         node_edges.push((receiver, triggers));
                     } else if nodes[receiver] == UNASSIGNED {

@@ -12,7 +12,7 @@ use crate::failures::list_missing_groups;
 use crate::forwarding::Owners;
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_network::{ArcId, DEMANDS_FILE, Network, RouterId};
+use metaroute_network::{DEMANDS_FILE, Network, RouterId};
 use metaroute_policy::PrefixList;
 use metaroute_selector::PrefixTree;
 use metaroute_selector::{RouterIndex, RouterSelector, RouterTable, VersionRule};
@@ -242,7 +242,7 @@ impl<'a> Binder<'a> {
             Rule::RouteCount(_) => (vec![Test::Deferred], None),
             Rule::Utilization(_) => {
                 let error = network.demands().is_none().then(|| format!("the network has no {DEMANDS_FILE}"));
-                let has_capacity = (0..network.arc_count() as ArcId).any(|arc| network.get_capacity(arc).is_some());
+                let has_capacity = network.list_arcs().any(|arc| network.get_capacity(arc).is_some());
                 let error = error.or((!has_capacity).then(|| "no link has a `bandwidth_mbps`".to_owned()));
                 self.record_error(((vec![Test::Deferred], None), error))
             }

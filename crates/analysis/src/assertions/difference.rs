@@ -49,7 +49,8 @@ impl CheckDifference {
                     .is_none_or(|id| sets.iter().any(|[old, new]| old[id as usize] != new[router]))
             })
             .collect();
-        let arcs: FixedBitSet = (0..network.arc_count() as ArcId)
+        let arcs: FixedBitSet = network
+            .list_arcs()
             .filter(|&arc| {
                 pair.match_link(NEW, arc).is_none_or(|id| {
                     base.is_arc_up(id) != network.is_arc_up(arc)
@@ -60,10 +61,10 @@ impl CheckDifference {
                             .any(|(old, new)| old.0.encode_arc(id) != new.0.encode_arc(arc))
                 })
             })
-            .map(|arc| arc as usize)
+            .map(|arc| arc.index())
             .collect();
         let has_other_topology = !(pair.has_same_ids && routers.is_clear() && arcs.is_clear());
-        let receivers = arcs.ones().map(|arc| network.get_receiver(arc as ArcId));
+        let receivers = arcs.ones().map(|arc| network.get_receiver(ArcId::from_index(arc)));
         let candidates = routers.ones().map(|router| router as RouterId).chain(receivers).unique().collect();
         Some(Self { routers, arcs, candidates, has_other_topology })
     }
@@ -80,13 +81,13 @@ impl Checks {
             // A new link is no edit if a parallel link of the base has its relation.
             let is_edited = |&id: &ArcId| {
                 let parallel_arcs = || base.find_arcs(base.get_receiver(id), base.get_sender(id));
-                old[id as usize] != triggers
+                old[id.index()] != triggers
                     && (pair.match_link(NEW, arc).is_some()
-                        || parallel_arcs().iter().all(|&id| old[id as usize] != triggers))
+                        || parallel_arcs().iter().all(|&id| old[id.index()] != triggers))
             };
-            pair.match_arc(NEW, arc).filter(is_edited).map_or(triggers, |id| old[id as usize])
+            pair.match_arc(NEW, arc).filter(is_edited).map_or(triggers, |id| old[id.index()])
         };
-        Some((0..).zip(new).map(get_base_triggers).collect_vec()).filter(|triggers| triggers != new)
+        Some((0..).map(ArcId).zip(new).map(get_base_triggers).collect_vec()).filter(|triggers| triggers != new)
     }
 
     fn get_valley_triggers(&self) -> &[Triggers] {

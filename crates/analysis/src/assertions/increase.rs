@@ -59,7 +59,7 @@ impl SumComparison<'_, '_> {
         });
         let describe_arc = |side: usize, arc: ArcId| {
             let network = self.forwardings[side].network;
-            let ends = [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
+            let ends = [arc, arc.reverse()].map(|arc| network.get_router_name(network.get_receiver(arc)));
             (ends, self.checks[side].measures[self.measure_index].0.encode_arc(arc))
         };
         arcs.into_iter().any(|arc| {

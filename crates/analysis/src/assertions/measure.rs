@@ -28,9 +28,9 @@ impl Measure {
     /// Returns what `arc` contributes, as a number.
     pub(super) fn encode_arc(&self, arc: ArcId) -> u64 {
         match self {
-            Self::Sum(costs) => costs[arc as usize],
+            Self::Sum(costs) => costs[arc.index()],
             Self::Valley(triggers) => {
-                triggers[arc as usize].iter().fold(0, |code, &trigger| 2 * code + u64::from(trigger))
+                triggers[arc.index()].iter().fold(0, |code, &trigger| 2 * code + u64::from(trigger))
             }
         }
     }
@@ -47,7 +47,7 @@ impl Measure {
             Self::Sum(costs) => forest.fold_paths(
                 costs,
                 |_| 0,
-                |sum, arc, cost| match mixed_arcs.contains(arc as usize) {
+                |sum, arc, cost| match mixed_arcs.contains(arc.index()) {
                     true => sum.saturating_add(merge_costs(costs, &forwarding.list_members(arc))),
                     false => sum.saturating_add(cost),
                 },
@@ -67,7 +67,7 @@ pub(super) fn find_mixed_arcs<'a>(network: &Network, measures: impl Iterator<Ite
         for bundle in &bundles {
             let value = bundle.iter().map(|&arc| measure.encode_arc(arc)).all_equal_value().ok();
             if value.is_none_or(|value| has_column && value == UNKNOWN_SUM) {
-                arcs.extend(bundle.iter().map(|&arc| arc as usize));
+                arcs.extend(bundle.iter().map(|&arc| arc.index()));
             }
         }
         arcs
@@ -76,11 +76,11 @@ pub(super) fn find_mixed_arcs<'a>(network: &Network, measures: impl Iterator<Ite
 }
 
 pub(super) fn merge_costs(costs: &[u64], members: &[ArcId]) -> u64 {
-    members.iter().map(|&arc| costs[arc as usize]).max().unwrap_or(0)
+    members.iter().map(|&arc| costs[arc.index()]).max().unwrap_or(0)
 }
 
 pub(super) fn merge_triggers(triggers: &[Triggers], members: &[ArcId]) -> Triggers {
-    [0, 1].map(|index| members.iter().any(|&arc| triggers[arc as usize][index]))
+    [0, 1].map(|index| members.iter().any(|&arc| triggers[arc.index()][index]))
 }
 
 /// As [`Measure::measure_paths`], for a [`Measure::Valley`] with `triggers`.
@@ -91,7 +91,7 @@ pub(super) fn fold_triggers(
     forwarding: &Forwarding,
     forest: &mut PathForest,
 ) -> u64 {
-    let extend_value = |value, arc: ArcId, own| match mixed_arcs.contains(arc as usize) {
+    let extend_value = |value, arc: ArcId, own| match mixed_arcs.contains(arc.index()) {
         true => advance_sequence(value, merge_triggers(triggers, &forwarding.list_members(arc))),
         false => advance_sequence(value, own),
     };
@@ -111,7 +111,7 @@ fn read_arcs<T: Copy>(
     read_value: impl Fn(ArcId) -> Option<T>,
 ) -> (Vec<T>, Option<String>) {
     let mut invalid_ends = None;
-    let values = (0..network.arc_count() as ArcId).map(|arc| {
+    let values = network.list_arcs().map(|arc| {
         read_value(arc).unwrap_or_else(|| {
             let ends = [network.get_receiver(arc), network.get_sender(arc)];
             invalid_ends = Some(invalid_ends.map_or(ends, |lowest| ends.min(lowest)));

@@ -146,7 +146,7 @@ fn decide_group(
     let create_context = |arc, prefix| ArcContext { program, network, bindings, arc, prefix };
     let arcs = Direction::ALL.map(|direction| {
         let is_session = |&arc: &ArcId| compiled.is_session(direction, &create_context(arc, Default::default()));
-        (0..network.arc_count() as ArcId).filter(is_session).collect_vec()
+        network.list_arcs().filter(is_session).collect_vec()
     });
     let decide_claim = |(index, claim): (usize, &Claim)| {
         let (is_selected, mut sessions) = (claim.select_routers(table)?, Sessions::default());

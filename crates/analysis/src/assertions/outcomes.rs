@@ -99,8 +99,8 @@ impl LaneOutcomes {
                     let mut valley_lanes = 0;
                     for step in paths.steps() {
                         let PathMasks { delivered, upstream, valley } = masks[step.sender as usize];
-                        let [mut first, mut second] = triggers[step.arc as usize].map(to_mask);
-                        if mixed_arcs.contains(step.arc as usize) {
+                        let [mut first, mut second] = triggers[step.arc.index()].map(to_mask);
+                        if mixed_arcs.contains(step.arc.index()) {
                             visit_members(step, &mut |lanes, members| {
                                 let merged = merge_triggers(triggers, members).map(|is_set| to_mask(is_set) & lanes);
                                 (first, second) = (first | merged[0], second | merged[1]);
@@ -180,9 +180,9 @@ pub(super) fn bound_sums(
 ) -> u64 {
     let mut bounds = vec![0u64; paths.routers.len()];
     for step in paths.steps() {
-        let cost = match mixed_arcs.contains(step.arc as usize) {
+        let cost = match mixed_arcs.contains(step.arc.index()) {
             true => merge_costs(costs, network.find_arcs(step.receiver, step.sender)),
-            false => costs[step.arc as usize],
+            false => costs[step.arc.index()],
         };
         let sum = bounds[step.sender as usize].saturating_add(cost);
         let bound = &mut bounds[step.receiver as usize];
@@ -209,8 +209,8 @@ fn sum_costs(
             }
             for step in paths.steps() {
                 if step.lanes & lanes != 0 {
-                    let (mut values, cost) = (sums[step.sender as usize], costs[step.arc as usize]);
-                    if mixed_arcs.contains(step.arc as usize) {
+                    let (mut values, cost) = (sums[step.sender as usize], costs[step.arc.index()]);
+                    if mixed_arcs.contains(step.arc.index()) {
                         let costs = compute_mixed_costs(step);
                         values.update_lanes(LaneMask::MAX, |lane, value| value.saturating_add(costs.0[lane]));
                     } else {

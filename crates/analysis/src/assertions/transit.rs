@@ -91,7 +91,7 @@ impl AvoidedSet {
     fn new(network: &Network, is_inside: Arc<[bool]>, members: &[RouterId], valley_triggers: Arc<[Triggers]>) -> Self {
         let arcs = members.iter().flat_map(|&router| network.get_incoming_arcs(router));
         let exits = arcs
-            .map(|&arc| (arc ^ 1, network.get_sender(arc), network.get_receiver(arc)))
+            .map(|&arc| (arc.reverse(), network.get_sender(arc), network.get_receiver(arc)))
             .filter(|&(_, receiver, _)| !is_inside[receiver as usize]);
         Self {
             exits: exits.collect(),

@@ -41,7 +41,7 @@ pub(super) fn list_heads(
         let has_same_match = |router: RouterId| {
             let old_router =
                 pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router as usize))?;
-            let match_arc = |arc| pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc as usize));
+            let match_arc = |arc| pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc.index()));
             let ((old_selection, had_route), (selection, has_route)) =
                 (old.find_match(old_router), new.find_match(router));
             Some(

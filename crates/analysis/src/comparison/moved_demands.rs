@@ -59,7 +59,7 @@ impl LargestMoves {
     /// `capacities` is by arc.
     pub(super) fn trace_moves(self, tracer: &ChangeTracer, capacities: &[Option<Rate>]) -> TracedMoves {
         let ranks = self.into_moves().filter_map(|(arc, demand)| {
-            let share = demand.rate.0 as f64 / capacities[arc as usize]?.max(1) as f64;
+            let share = demand.rate.0 as f64 / capacities[arc.index()]?.max(1) as f64;
             Some((Reverse(share.to_bits()), demand, arc))
         });
         let ranks = ranks.k_smallest(TRACED_MOVE_LIMIT).collect_vec();

@@ -48,10 +48,10 @@ impl SideLoads {
         if pair.has_same_ids {
             return Self { loads: loads.clone(), capacities: old.index.load_capacities().clone() };
         }
-        let [old_arcs, arcs] = pair.networks.map(|network| 0..network.arc_count() as ArcId);
+        let [old_arcs, arcs] = pair.networks.map(|network| network.list_arcs());
         let removed_arcs = old_arcs.filter(|&arc| pair.match_link(OLD, arc).is_none());
         let old_arcs = arcs.map(|arc| pair.match_link(NEW, arc)).chain(removed_arcs.map(Some)).collect_vec();
-        let capacities = old_arcs.iter().map(|&arc| old.index.load_capacities()[arc? as usize]).collect();
+        let capacities = old_arcs.iter().map(|&arc| old.index.load_capacities()[arc?.index()]).collect();
         Self { loads: loads.select_arcs(&old_arcs), capacities }
     }
 

@@ -74,11 +74,11 @@ pub(crate) fn match_bundles(networks: [&Network; 2], bundles: [&[ArcId]; 2]) -> 
 
 fn read_link<'a>(network: &'a Network, columns: &[String], arc: ArcId) -> Link<'a> {
     // Router ids are in name order, so both networks choose the same direction.
-    let forward = arc ^ ArcId::from(network.get_receiver(arc) > network.get_sender(arc));
+    let forward = if network.get_receiver(arc) > network.get_sender(arc) { arc.reverse() } else { arc };
     (
         columns
             .iter()
-            .map(|column| [forward, forward ^ 1].map(|arc| network.get_link_attribute(arc, column)))
+            .map(|column| [forward, forward.reverse()].map(|arc| network.get_link_attribute(arc, column)))
             .collect(),
         arc,
     )

@@ -128,7 +128,7 @@ impl CauseFinder {
     fn match_path(&self, side: usize, path: &Path) -> Option<Path> {
         let (network, other) = (self.get_network(side), self.get_network(1 - side));
         let find_parallel_arc = |arc: ArcId| {
-            let [receiver, sender] = [arc, arc ^ 1].map(|arc| self.match_router(side, network.get_receiver(arc)));
+            let [receiver, sender] = [arc, arc.reverse()].map(|arc| self.match_router(side, network.get_receiver(arc)));
             other.find_arcs(receiver?, sender?).first().copied()
         };
         let find_arc = |&arc: &ArcId| {

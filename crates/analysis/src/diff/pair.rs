@@ -120,7 +120,7 @@ impl<'a> SimulationPair<'a> {
     /// Returns the id on the other side of `arc` of `side`, or of a parallel arc if that side lacks its link.
     #[inline]
     pub(crate) fn match_arc(&self, side: usize, arc: ArcId) -> Option<ArcId> {
-        self.translation.as_ref().map_or(Some(arc), |translation| translation.arcs[side][arc as usize])
+        self.translation.as_ref().map_or(Some(arc), |translation| translation.arcs[side][arc.index()])
     }
 
     /// Returns the id on the other side of `arc` of `side`.

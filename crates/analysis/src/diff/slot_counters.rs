@@ -155,7 +155,7 @@ impl<'a> SlotCounters<'a> {
         for (router, (&start, &end)) in (0..).zip(self.layout.offsets.iter().tuple_windows()) {
             let changes = &self.slots[(start + FIRST_ARC_SLOT) as usize..end as usize];
             for (&arc, change) in self.layout.network.get_incoming_arcs(router).iter().zip(changes) {
-                self.counters.links[arc as usize / 2] += change;
+                self.counters.links[arc.link().index()] += change;
             }
         }
         self.counters

@@ -8,7 +8,7 @@ use crate::{ChangeKind, Diff, DiffCause, DiffGroup, DiffSample, LinkLoadChange};
 use foldhash::HashMap;
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_network::{ArcId, LinkId, Network, RouterId};
 use metaroute_selector::REGION_COLUMN;
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, ops::AddAssign};
@@ -51,7 +51,7 @@ impl DenseCounters {
     pub(super) fn add_change(&mut self, router: RouterId, kind: ChangeKind, arcs: [Option<ArcId>; 2], weight: u64) {
         self.routers[router as usize].0[kind as usize] += weight;
         for (arc, sign) in arcs.into_iter().zip([-1, 1]) {
-            arc.inspect(|&arc| self.links[arc as usize / 2] += sign * weight as i64);
+            arc.inspect(|&arc| self.links[arc.link().index()] += sign * weight as i64);
         }
     }
 
@@ -195,7 +195,7 @@ fn rank_groups<Name: Ord + Copy + ToString>(groups: HashMap<Name, ChangeCounts>)
 fn sum_parallel_links(link_changes: &SparseVector<i64>, network: &Network) -> HashMap<[RouterId; 2], i64> {
     let mut changes = HashMap::default();
     for (link, change) in SparseVector::from_dense(link_changes.to_dense(0)).iter() {
-        let [router, neighbor] = [network.get_receiver(2 * link), network.get_sender(2 * link)];
+        let [router, neighbor] = LinkId(link).arcs().map(|arc| network.get_receiver(arc));
         *changes.entry([router.min(neighbor), router.max(neighbor)]).or_default() += change;
     }
     changes

@@ -31,7 +31,7 @@ impl Translation {
             let incoming = networks[NEW].get_incoming_arcs(router);
             let has_same_slots = |&old: &RouterId| {
                 incoming.len() + FIRST_ARC_SLOT as usize <= 256
-                    && incoming.iter().map(|&arc| arcs[NEW][arc as usize]).eq(networks[OLD]
+                    && incoming.iter().map(|&arc| arcs[NEW][arc.index()]).eq(networks[OLD]
                         .get_incoming_arcs(old)
                         .iter()
                         .copied()
@@ -74,8 +74,8 @@ fn match_arcs(networks @ [old, new]: [&Network; 2], old_routers: &[Option<Router
         let bundles = [old.find_arcs(receiver, sender), bundle];
         let pairs = match_bundles(networks, bundles);
         for (side, matches) in matches.iter_mut().enumerate() {
-            bundles[side].iter().for_each(|&arc| matches[arc as usize] = pairs.first().map(|arcs| arcs[1 - side]));
-            pairs.iter().for_each(|arcs| matches[arcs[side] as usize] = Some(arcs[1 - side]));
+            bundles[side].iter().for_each(|&arc| matches[arc.index()] = pairs.first().map(|arcs| arcs[1 - side]));
+            pairs.iter().for_each(|arcs| matches[arcs[side].index()] = Some(arcs[1 - side]));
         }
     }
     matches

@@ -12,8 +12,8 @@ const NO_MATCH: RouterId = RouterId::MAX - 1;
 const DROPPED_BIT: RouterId = 1 << (RouterId::BITS - 1);
 
 /// Values of [`Edge::arc`] that are no arc.
-const PROHIBITED: ArcId = ArcId::MAX;
-const ORIGINATED: ArcId = ArcId::MAX - 1;
+const PROHIBITED: ArcId = ArcId(u32::MAX);
+const ORIGINATED: ArcId = ArcId(u32::MAX - 1);
 
 /// Looking up the path of one router costs as much as decoding about this many routers of a whole table.
 const DECODED_ROUTERS_PER_LOOKUP: usize = 32;
@@ -263,7 +263,7 @@ impl PathForest {
         let (edges, values) = (&self.edges[..], &mut self.values[..self.edges.len()]);
         self.order.iter().fold(0, |maximum, &router| {
             let Edge { arc, sender } = edges[router as usize];
-            let value = match inputs.get(arc as usize) {
+            let value = match inputs.get(arc.index()) {
                 Some(&input) => extend_value(values[sender as usize], arc, input),
                 None if arc == ORIGINATED => get_initial_value(router),
                 None => 0,

@@ -37,9 +37,9 @@ impl ArcIndex {
             arcs.extend(network.get_incoming_arcs(router));
             offsets.push(arcs.len() as u32);
         }
-        (0..).zip(&arcs).for_each(|(index, &arc)| indexes[arc as usize] = index);
+        (0..).zip(&arcs).for_each(|(index, &arc)| indexes[arc.index()] = index);
         let create_entry =
-            |arc| ArcEntry { arc, sender: network.get_sender(arc), reverse_index: indexes[arc as usize ^ 1] };
+            |arc| ArcEntry { arc, sender: network.get_sender(arc), reverse_index: indexes[arc.reverse().index()] };
         Self { offsets, entries: arcs.into_iter().map(create_entry).collect(), indexes }
     }
 
@@ -182,7 +182,7 @@ impl<'a> LanePaths<'a> {
         set_lane(&mut masks.originated, selection == Selection::Originated);
         set_lane(&mut masks.learned, matches!(selection, Selection::Learned(_)));
         if let Selection::Learned(arc) = selection {
-            let index = self.index.indexes[arc as usize] as usize;
+            let index = self.index.indexes[arc.index()] as usize;
             self.arc_lanes[index] |= 1 << lane;
             self.routers[self.index.entries[index].sender as usize].transit |= 1 << lane;
         }
@@ -191,7 +191,7 @@ impl<'a> LanePaths<'a> {
     /// Returns the lanes in which the receiver of `arc` forwards over it.
     #[inline]
     pub(crate) fn get_arc_lanes(&self, arc: ArcId) -> LaneMask {
-        self.arc_lanes[self.index.indexes[arc as usize] as usize]
+        self.arc_lanes[self.index.indexes[arc.index()] as usize]
     }
 
     pub(crate) fn steps(&self) -> &[LaneStep] {

@@ -85,7 +85,7 @@ impl Forwarding<'_> {
             (self.network.get_receiver(arc), self.tables.split_last().expect("a table matches"));
         let view = longer.iter().find(|view| view.get_selection(receiver) != Selection::Prohibited).unwrap_or(last);
         let is_member =
-            |&other: &ArcId| other == arc || (view.is_tie(other) && !self.failed_links.contains(&(other / 2)));
+            |&other: &ArcId| other == arc || (view.is_tie(other) && !self.failed_links.contains(&other.link()));
         self.network.find_arcs(receiver, self.network.get_sender(arc)).iter().copied().filter(is_member).collect()
     }
 

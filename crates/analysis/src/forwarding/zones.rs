@@ -72,7 +72,7 @@ impl Zones {
             for &arc in network.get_incoming_arcs(router).iter().take_while(|_| is_needed(label as usize)) {
                 let neighbor = network.get_sender(arc);
                 if self.labels[neighbor as usize] == UNLABELED
-                    && forwarding.find_match(neighbor).0 == Selection::Learned(arc ^ 1)
+                    && forwarding.find_match(neighbor).0 == Selection::Learned(arc.reverse())
                 {
                     self.labels[neighbor as usize] = label;
                     self.labeled.push(neighbor);

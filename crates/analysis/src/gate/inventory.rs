@@ -10,7 +10,7 @@ use crate::route_counter::RouteCounter;
 use crate::slice::list_origin_routers;
 use itertools::Itertools;
 use metaroute_engine::Selection;
-use metaroute_network::{ArcId, DestinationId, RouterId};
+use metaroute_network::{DestinationId, RouterId};
 
 /// Finds removed routers, and removed values from which leaks are found.
 pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) -> Vec<StateFinding> {
@@ -47,7 +47,7 @@ pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) ->
 /// Returns whether a link loses its `relation`, or a new link lacks one in a network that has some.
 fn removes_link_relations(pair: &SimulationPair) -> bool {
     let has_relation = |side: usize, arc| pair.networks[side].get_link_attribute(arc, "relation").is_some();
-    let [mut old_arcs, mut arcs] = pair.networks.map(|network| 0..network.arc_count() as ArcId);
+    let [mut old_arcs, mut arcs] = pair.networks.map(|network| network.list_arcs());
     old_arcs.any(|arc| has_relation(OLD, arc))
         && arcs.any(|arc| !has_relation(NEW, arc) && pair.match_link(NEW, arc).is_none_or(|old| has_relation(OLD, old)))
 }
@@ -85,7 +85,7 @@ pub(crate) fn list_unused_originations(
         let is_unused = |&router: &RouterId| {
             let (table, mut arcs) =
                 (get_table(pair.simulations[NEW], destination), network.get_incoming_arcs(router).iter());
-            !arcs.any(|&arc| table.get_selection(network.get_sender(arc)) == Selection::Learned(arc ^ 1))
+            !arcs.any(|&arc| table.get_selection(network.get_sender(arc)) == Selection::Learned(arc.reverse()))
         };
         let routers = list_origin_routers(network, destination).filter(is_new).filter(is_unused);
         originations.extend(routers.map(|router| (destination, router)));
@@ -107,7 +107,7 @@ pub(crate) fn count_rejected_originations(
                 network
                     .get_incoming_arcs(router)
                     .iter()
-                    .any(|arc| evaluator.extend_weight(destination, &weight, arc ^ 1).is_ok())
+                    .any(|arc| evaluator.extend_weight(destination, &weight, arc.reverse()).is_ok())
             });
         if !is_accepted {
             counter.add_routes(

@@ -32,7 +32,7 @@ fn list_unknown_names(model: &Model) -> BTreeSet<String> {
             Scope::Router => {
                 (0..network.router_count() as _).map(|router| bindings.get_router_value(id, router)).collect()
             }
-            Scope::Link => (0..network.arc_count() as _).map(|arc| bindings.get_link_value(id, arc)).collect(),
+            Scope::Link => network.list_arcs().map(|arc| bindings.get_link_value(id, arc)).collect(),
             Scope::Origin => {
                 (0..bindings.profile_count() as _).map(|profile| bindings.get_origin_value(id, profile)).collect()
             }

@@ -16,7 +16,7 @@ use crate::diff::NEW;
 use crate::error::Result;
 use crate::traffic::DemandIndex;
 use itertools::Itertools;
-use metaroute_network::{ArcId, DestinationId};
+use metaroute_network::DestinationId;
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -86,9 +86,7 @@ impl<'a> Sweep<'a> {
             *loads = Some(IntactLoads {
                 loads: Default::default(),
                 capacities: side.index.load_capacities().to_vec(),
-                own_arcs: (0..network.arc_count() as ArcId)
-                    .map(|arc| match_arc(network, arc, side.network()))
-                    .collect(),
+                own_arcs: network.list_arcs().map(|arc| match_arc(network, arc, side.network())).collect(),
             });
         }
         output

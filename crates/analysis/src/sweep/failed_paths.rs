@@ -39,7 +39,7 @@ impl<'a> FailedPaths<'a> {
                 }
             }
             let mixed_arcs =
-                side.list_changed_ties(class).filter(|&arc| side.intact.index.checks.mixed_arcs.contains(arc as usize));
+                side.list_changed_ties(class).filter(|&arc| side.intact.index.checks.mixed_arcs.contains(arc.index()));
             self.affected_routers.extend(mixed_arcs.map(|arc| (forwarding.network.get_receiver(arc), 1 << lane)));
         }
         self.paths.add_subtrees(&mut self.affected_routers, None);

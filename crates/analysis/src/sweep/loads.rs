@@ -64,8 +64,8 @@ impl IntactLoads {
     /// Filling in or emptying that cell does not change the link.
     pub(super) fn align_unknown_capacities(&mut self, change: &Self) {
         for (&own_arc, &capacity) in self.own_arcs.iter().zip(&change.capacities) {
-            if let Some(arc) = own_arc.filter(|&arc| self.capacities[arc as usize].is_none() || capacity.is_none()) {
-                self.capacities[arc as usize] = capacity;
+            if let Some(arc) = own_arc.filter(|&arc| self.capacities[arc.index()].is_none() || capacity.is_none()) {
+                self.capacities[arc.index()] = capacity;
             }
         }
     }
@@ -83,7 +83,7 @@ pub(super) struct LoadEvaluator {
 impl LoadEvaluator {
     pub(super) fn new(intact: IntactLoads) -> Self {
         let mut rates = vec![0; intact.capacities.len()];
-        intact.loads.rates.iter().for_each(|&(arc, rate)| rates[arc as usize] = rate);
+        intact.loads.rates.iter().for_each(|&(arc, rate)| rates[arc.index()] = rate);
         let mut evaluator = Self { intact, rates, ranked_arcs: Vec::new() };
         let arcs = (evaluator.intact.loads.rates.iter())
             .filter_map(|&(arc, _)| Some((evaluator.get_utilization(&LoadChange::default(), arc)?, arc)));
@@ -94,13 +94,13 @@ impl LoadEvaluator {
     /// A capacity of 0 counts as 1 bit/s.
     pub(super) fn get_utilization(&self, change: &LoadChange, arc: ArcId) -> Option<f64> {
         Some(
-            (self.rates[arc as usize] + change.get_rate(arc)) as f64
-                / self.intact.capacities[arc as usize]?.max(1) as f64,
+            (self.rates[arc.index()] + change.get_rate(arc)) as f64
+                / self.intact.capacities[arc.index()]?.max(1) as f64,
         )
     }
 
     pub(super) fn find_own_arc(&self, arc: ArcId) -> Option<ArcId> {
-        self.intact.own_arcs[arc as usize]
+        self.intact.own_arcs[arc.index()]
     }
 
     /// Returns the first of the busiest of `arcs`.
@@ -113,15 +113,15 @@ impl LoadEvaluator {
         let arcs = arcs.filter_map(|arc| Some((self.get_utilization(change, arc).filter(|&value| value > 0.0)?, arc)));
         let (utilization, arc) = arcs.min_by(|left, right| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1)))?;
         let [router, neighbor] =
-            [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)).to_owned());
-        let load_mbps = to_mbps(self.rates[arc as usize] + change.get_rate(arc));
+            [arc, arc.reverse()].map(|arc| network.get_router_name(network.get_receiver(arc)).to_owned());
+        let load_mbps = to_mbps(self.rates[arc.index()] + change.get_rate(arc));
         Some(LinkLoad { router, neighbor, load_mbps, utilization: Some(utilization) })
     }
 
     /// Returns whether `arc` has another load or capacity than in `base`, with no failure or under the `changes` of one.
     pub(super) fn differs_from(&self, base: &Self, [change, base_change]: &[LoadChange; 2], arc: ArcId) -> bool {
-        let describe_arc = |side: &Self, change: &LoadChange, arc| {
-            (side.rates[arc as usize], side.intact.capacities[arc as usize], change.get_rate(arc))
+        let describe_arc = |side: &Self, change: &LoadChange, arc: ArcId| {
+            (side.rates[arc.index()], side.intact.capacities[arc.index()], change.get_rate(arc))
         };
         base.find_own_arc(arc).is_none_or(|own| describe_arc(self, change, arc) != describe_arc(base, base_change, own))
     }
@@ -135,13 +135,13 @@ impl LoadEvaluator {
     /// By arc of this side: the same direction of the same link in the change.
     pub(super) fn list_counterparts(&self) -> Vec<Option<ArcId>> {
         let mut counterparts = vec![None; self.intact.capacities.len()];
-        let pairs = (0..).zip(&self.intact.own_arcs).filter_map(|(arc, &own)| Some((arc, own?)));
-        pairs.for_each(|(arc, own)| counterparts[own as usize] = Some(arc));
+        let pairs = (0..).map(ArcId).zip(&self.intact.own_arcs).filter_map(|(arc, &own)| Some((arc, own?)));
+        pairs.for_each(|(arc, own)| counterparts[own.index()] = Some(arc));
         counterparts
     }
 
     pub(super) fn has_capacity(&self, arc: ArcId) -> bool {
-        self.intact.capacities[arc as usize].is_some()
+        self.intact.capacities[arc.index()].is_some()
     }
 
     /// Returns the part of the added `rate` that exceeds the capacity of `arc`.
@@ -151,7 +151,7 @@ impl LoadEvaluator {
 
     /// Returns the whole load of `arc` above its capacity, with `rate` added.
     pub(super) fn measure_total_overload(&self, arc: ArcId, rate: Rate) -> Rate {
-        self.intact.capacities[arc as usize].map_or(0, |capacity| (self.rates[arc as usize] + rate - capacity).max(0))
+        self.intact.capacities[arc.index()].map_or(0, |capacity| (self.rates[arc.index()] + rate - capacity).max(0))
     }
 
     pub(super) fn list_overloads(&self, change: &LoadChange) -> impl Iterator<Item = (ArcId, Rate)> {

@@ -194,7 +194,7 @@ impl Reporter<'_> {
 
     fn find_busiest_link(&self, changes: &[LoadChange; 2]) -> Option<LinkLoad> {
         let evaluator = self.evaluators[CHANGE].as_ref()?;
-        let base_arcs = changes[BASE].rates.iter().filter_map(|&(arc, _)| self.base_counterparts[arc as usize]);
+        let base_arcs = changes[BASE].rates.iter().filter_map(|&(arc, _)| self.base_counterparts[arc.index()]);
         let candidates = evaluator.list_candidates(&changes[CHANGE]).chain(base_arcs);
         evaluator.find_busiest_link(
             &changes[CHANGE],

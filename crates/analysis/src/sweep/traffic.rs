@@ -74,8 +74,8 @@ impl BatchTraffic {
 
     /// Returns the loads with no failure, as a change from no traffic.
     pub(super) fn sum_loads(&mut self) -> LoadChange {
-        self.hops.iter().for_each(|&(arc, rate)| self.rates[arc as usize] += rate);
-        self.take_change((0..self.rates.len() as ArcId).collect(), 0)
+        self.hops.iter().for_each(|&(arc, rate)| self.rates[arc.index()] += rate);
+        self.take_change(ArcId::list_first(self.rates.len()).collect(), 0)
     }
 
     /// Returns what the failure of `side` changes.
@@ -83,8 +83,8 @@ impl BatchTraffic {
         let (mut indexes, mut arcs, mut dropped_rate) = (Vec::new(), Vec::new(), 0);
         self.changed_flows.clear();
         let mut add_rate = |arc: ArcId, rate| {
-            arcs.extend((self.rates[arc as usize] == 0).then_some(arc));
-            self.rates[arc as usize] += rate;
+            arcs.extend((self.rates[arc.index()] == 0).then_some(arc));
+            self.rates[arc.index()] += rate;
         };
         for &GroupFlows { group_index, class, ref flows, ref visits, ref visited_routers } in &self.groups {
             let routers = side.list_changed_routers(class);
@@ -113,7 +113,7 @@ impl BatchTraffic {
     }
 
     fn take_change(&mut self, arcs: Vec<ArcId>, dropped_rate: Rate) -> LoadChange {
-        let rates = arcs.into_iter().map(|arc| (arc, std::mem::take(&mut self.rates[arc as usize])));
+        let rates = arcs.into_iter().map(|arc| (arc, std::mem::take(&mut self.rates[arc.index()])));
         LoadChange { rates: rates.filter(|&(_, rate)| rate != 0).sorted_unstable().collect(), dropped_rate }
     }
 }

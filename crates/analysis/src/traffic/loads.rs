@@ -24,7 +24,7 @@ impl Loads {
     pub(super) fn new(mut rates: Vec<((u32, ArcId), Rate)>, delivered_rate: Rate) -> Self {
         rates.sort_unstable();
         let rates = rates.chunk_by(|left, right| left.0.0 == right.0.0).map(|shared| {
-            (shared[0].0.0, SparseVector::from_entries(shared.iter().map(|&((_, arc), rate)| (arc, rate))))
+            (shared[0].0.0, SparseVector::from_entries(shared.iter().map(|&((_, arc), rate)| (arc.0, rate))))
         });
         Self { rates: rates.collect(), delivered_rate }
     }
@@ -41,7 +41,7 @@ impl Loads {
     pub(crate) fn select_arcs(&self, own_arcs: &[Option<ArcId>]) -> Self {
         let rates = self.rates.iter().map(|(&count, rates)| {
             let rates = rates.to_dense(own_arcs.len());
-            (count, SparseVector::from_dense(own_arcs.iter().map(|own| own.map_or(0, |own| rates[own as usize]))))
+            (count, SparseVector::from_dense(own_arcs.iter().map(|own| own.map_or(0, |own| rates[own.index()]))))
         });
         Self { rates: rates.collect(), delivered_rate: self.delivered_rate }
     }
@@ -73,16 +73,16 @@ impl LinkStates<'_> {
     }
 
     pub(crate) fn get_mbps(&self, arc: ArcId) -> f64 {
-        to_mbps(self.rates[arc as usize])
+        to_mbps(self.rates[arc.index()])
     }
 
     /// A capacity of 0 counts as 1 bit/s, because JSON has no infinity.
     pub(crate) fn get_utilization(&self, arc: ArcId) -> Option<f64> {
-        self.capacities[arc as usize].map(|capacity| self.rates[arc as usize] as f64 / capacity.max(1) as f64)
+        self.capacities[arc.index()].map(|capacity| self.rates[arc.index()] as f64 / capacity.max(1) as f64)
     }
 
     pub(crate) fn list_loaded_arcs(&self) -> impl DoubleEndedIterator<Item = ArcId> {
-        self.rates.iter().positions(|&rate| rate > 0).map(|arc| arc as ArcId)
+        self.rates.iter().positions(|&rate| rate > 0).map(ArcId::from_index)
     }
 
     /// Returns the first of `arcs` with the highest utilization.
@@ -99,7 +99,7 @@ impl LinkStates<'_> {
 
     pub(crate) fn describe_link(&self, network: &Network, arc: ArcId) -> LinkLoad {
         let [router, neighbor] =
-            [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)).to_owned());
+            [arc, arc.reverse()].map(|arc| network.get_router_name(network.get_receiver(arc)).to_owned());
         LinkLoad { router, neighbor, load_mbps: self.get_mbps(arc), utilization: self.get_utilization(arc) }
     }
 
@@ -113,7 +113,7 @@ impl LinkStates<'_> {
             busiest_link,
             unknown_capacity_count: self
                 .list_loaded_arcs()
-                .filter(|&arc| self.capacities[arc as usize].is_none())
+                .filter(|&arc| self.capacities[arc.index()].is_none())
                 .count() as u64,
         }
     }

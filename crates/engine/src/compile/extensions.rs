@@ -148,7 +148,7 @@ impl Extensions {
                 return Arc::new(Self { replaced_count, ..extensions });
             }
         }
-        Arc::new(Self::new(functions, layout, None, 0..arc_count as ArcId))
+        Arc::new(Self::new(functions, layout, None, ArcId::list_first(arc_count)))
     }
 
     /// Lowers `arcs`, and takes the other arcs from `base`.
@@ -187,7 +187,7 @@ impl Extensions {
             None => (vec![0; arc_count], vec![0; arc_count * key_word_count], vec![Insertion::default(); arc_count]),
         };
         let mut instructions = Vec::new();
-        for arc in arcs.into_iter().map(|arc| arc as usize) {
+        for arc in arcs.into_iter().map(|arc| arc.index()) {
             let (operands, insertion) = (&mut operands[arc * key_word_count..][..key_word_count], &mut insertions[arc]);
             operands.fill(0);
             *insertion = Insertion::default();
@@ -228,14 +228,14 @@ impl Extensions {
     }
 
     pub(crate) fn get_extension(&self, arc: ArcId) -> ExtensionId {
-        self.ids[arc as usize]
+        self.ids[arc.index()]
     }
 
     pub(crate) fn get_insertion(&self, arc: ArcId) -> Insertion {
-        self.insertions[arc as usize]
+        self.insertions[arc.index()]
     }
 
     pub(crate) fn get_operands(&self, arc: ArcId) -> &[u64] {
-        &self.operands[arc as usize * self.key_word_count..][..self.key_word_count]
+        &self.operands[arc.index() * self.key_word_count..][..self.key_word_count]
     }
 }

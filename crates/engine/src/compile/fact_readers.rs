@@ -39,7 +39,7 @@ impl<'a> FactReaders<'a> {
             [code.instructions.len(), code.steps.len(), extensions.rule_lists.len()].map(|len| vec![0; len]);
         let mut search = Search { extensions, readers, arc: None, visit_counts };
         prefix_tests.list_lookup_tests().for_each(|test| search.visit_test(test));
-        for arc in 0..arc_count as ArcId {
+        for arc in ArcId::list_first(arc_count) {
             search.arc = Some(arc);
             search.visit_instructions(code.get_extension(extensions.get_extension(arc)).0);
         }

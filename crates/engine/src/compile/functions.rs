@@ -70,12 +70,12 @@ impl Functions {
     pub(crate) fn list_changed_arcs(&self, old: &Self, translation: &Translation) -> Vec<ArcId> {
         let mut is_changed = vec![false; self.parts[0].ids.len()];
         for (_, old, new) in self.list_changed_parts(old, translation) {
-            for (arc, is_changed) in (0..).zip(&mut is_changed) {
+            for (arc, is_changed) in (0..).map(ArcId).zip(&mut is_changed) {
                 let old_arc = translation.find_old_arc(arc);
                 *is_changed |= old_arc.is_none_or(|old_arc| old.get_statement(old_arc) != new.get_statement(arc));
             }
         }
-        is_changed.into_iter().positions(|is_changed| is_changed).map(|arc| arc as ArcId).collect()
+        is_changed.into_iter().positions(|is_changed| is_changed).map(ArcId::from_index).collect()
     }
 
     /// Returns the index and the old and new table of each part in which the statement of some arc may differ.
@@ -93,7 +93,7 @@ impl Functions {
 impl PartTable {
     #[inline]
     pub(crate) fn get_statement(&self, arc: ArcId) -> &Shared<Statement> {
-        &self.statements[self.ids[arc as usize] as usize]
+        &self.statements[self.ids[arc.index()] as usize]
     }
 
     fn build(policy: &BoundPolicy, mut specializer: Specializer, change: Option<(&Change, usize)>) -> Arc<Self> {
@@ -104,14 +104,14 @@ impl PartTable {
                 return old.clone();
             }
             Some((change, part)) => old.translate_ids(change, part),
-            None => (vec![0; arc_count], (0..arc_count as ArcId).collect()),
+            None => (vec![0; arc_count], ArcId::list_first(arc_count).collect()),
         };
         // The ids of the statements that the old table lacks follow its own.
         let (mut added, mut table_ids) = (IndexSet::default(), Vec::new());
         for arc in outdated_arcs {
             let id = specializer.specialize(&policy.read_arc(arc));
             table_ids.resize(table_ids.len().max(id as usize + 1), None);
-            ids[arc as usize] = *table_ids[id as usize].get_or_insert_with(|| {
+            ids[arc.index()] = *table_ids[id as usize].get_or_insert_with(|| {
                 let statement = specializer.get_statement(id);
                 let old_id = old.statements.get_index_of(statement);
                 old_id.unwrap_or_else(|| old.statements.len() + added.insert_full(statement.clone()).0) as u32
@@ -123,7 +123,7 @@ impl PartTable {
     /// Returns the id that each new arc has in this old table of `part`, and the arcs for which that id may be outdated.
     fn translate_ids(&self, change: &Change, part: usize) -> (Vec<u32>, Vec<ArcId>) {
         let (policy, guard) = (change.new, &change.programs.parts[part]);
-        let arcs = 0..policy.network.arc_count() as ArcId;
+        let arcs = policy.network.list_arcs();
         let mut outdated_arcs = if guard.is_false() { Vec::new() } else { arcs.clone().collect() };
         guard.retain_sites(&policy.translator, &mut outdated_arcs, |arc| policy.read_arc(arc));
         if change.has_same_arc_values {
@@ -133,7 +133,7 @@ impl PartTable {
             let old_arc = change.translation.find_old_arc(arc);
             let old_arc = old_arc.filter(|&old_arc| change.has_same_inputs(part, [old_arc, arc]));
             outdated_arcs.extend(old_arc.is_none().then_some(arc));
-            old_arc.map_or(0, |old_arc| self.ids[old_arc as usize])
+            old_arc.map_or(0, |old_arc| self.ids[old_arc.index()])
         };
         (arcs.map(translate_id).collect(), outdated_arcs)
     }

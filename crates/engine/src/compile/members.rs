@@ -3,7 +3,7 @@
 use super::functions::Functions;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_network::{Network, RouterId};
 use metaroute_policy::ir::{Member, Statement, Update};
 use metaroute_policy::{ComponentId, MemberPattern};
 
@@ -74,7 +74,7 @@ fn list_repeatable_members<'a>(
     let mut member_ends: HashMap<_, _> = originated.map(|(member, &router)| (member, [router, None])).collect();
     let (part, mut repeatable) = (&functions.parts[register], HashSet::default());
     let mut statement_ends = vec![None; part.statements.len()];
-    for (arc, &id) in (0..network.arc_count() as ArcId).zip(&part.ids) {
+    for (arc, &id) in network.list_arcs().zip(&part.ids) {
         let (ends, common) =
             ([Some(network.get_receiver(arc)), Some(network.get_sender(arc))], &mut statement_ends[id as usize]);
         *common = Some(merge_ends(common.unwrap_or(ends), ends));

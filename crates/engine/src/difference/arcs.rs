@@ -89,12 +89,12 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
     let is_candidate = find_candidate_arcs(change, new);
     let mut has_candidate = vec![false; new.network().router_count()];
     for arc in is_candidate.iter().positions(|&is_candidate| is_candidate) {
-        has_candidate[new.network().get_receiver(arc as ArcId) as usize] = true;
+        has_candidate[new.network().get_receiver(ArcId::from_index(arc)) as usize] = true;
     }
     for receiver in has_candidate.into_iter().positions(|has_candidate| has_candidate).map(|index| index as RouterId) {
         budget.charge_nodes(0)?;
         let slots = (FIRST_ARC_SLOT..).zip(new.network().get_incoming_arcs(receiver));
-        for (slot, &arc) in slots.filter(|&(_, &arc)| is_candidate[arc as usize]) {
+        for (slot, &arc) in slots.filter(|&(_, &arc)| is_candidate[arc.index()]) {
             let old_arc = translation.find_old_arc(arc).filter(|&arc| is_usable(old, arc));
             let is_usable = is_usable(new, arc);
             let (mut is_unconditional, mut ids) = (old_arc.is_some() != is_usable, PredicateIds::new());
@@ -131,9 +131,10 @@ fn find_candidate_arcs(&Change { old, translation, .. }: &Change, new: &Model) -
     }
     // An arc with the same statements can be closed in only one of two layouts.
     let is_closed = |model: &Model, arc| model.get_extension(arc) == Extensions::CLOSED;
-    let mut is_candidate = (0..arc_count as ArcId).map(|arc| is_closed(old, arc) != is_closed(new, arc)).collect_vec();
+    let mut is_candidate =
+        ArcId::list_first(arc_count).map(|arc| is_closed(old, arc) != is_closed(new, arc)).collect_vec();
     for arc in new.functions.list_changed_arcs(&old.functions, translation) {
-        is_candidate[arc as usize] = true;
+        is_candidate[arc.index()] = true;
     }
     is_candidate
 }

@@ -123,7 +123,7 @@ pub(crate) fn compute_mean_loads(network: &Network, trees: &[ForwardingTree]) ->
         let subtrees = trees.iter().zip(&sizes).map(|(tree, sizes)| (tree[router], sizes[router])).collect_vec();
         for &arc in network.get_incoming_arcs(router as RouterId) {
             let sender = Some(network.get_sender(arc));
-            sums[arc as usize] = subtrees.iter().map(|&(next_hop, size)| u32::from(next_hop == sender) * size).sum();
+            sums[arc.index()] = subtrees.iter().map(|&(next_hop, size)| u32::from(next_hop == sender) * size).sum();
         }
     }
     sums.into_iter().map(|sum: u32| sum / trees.len().max(1) as u32).collect()

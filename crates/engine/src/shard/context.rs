@@ -34,7 +34,8 @@ impl Context {
         let get_phase = |export: &Advertiser| graph.properties[graph.get_node(export.router) as usize].phases.deferred;
         let (mut edges, export_phases) = (Vec::new(), border.exports.iter().map(get_phase).collect());
         for &router in &graph.format.routers {
-            for (slot, arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router).iter().map(|arc| arc ^ 1)) {
+            for (slot, arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router).iter().map(|arc| arc.reverse()))
+            {
                 let extension = model.get_extension(arc);
                 if let Some(export) = border.find_export(router, network.get_receiver(arc))
                     && network.is_arc_up(arc)

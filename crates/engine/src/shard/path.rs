@@ -52,11 +52,12 @@ impl Hops {
         for router in 0..network.router_count() as RouterId {
             let arcs = network.get_incoming_arcs(router);
             routers.push(Hop { router, is_hosted: is_hosted(router), start: end, arc_count: arcs.len() as u32 });
-            (end + 1..).zip(arcs).for_each(|(candidate, &arc)| arc_candidates[arc as usize] = candidate);
+            (end + 1..).zip(arcs).for_each(|(candidate, &arc)| arc_candidates[arc.index()] = candidate);
             end += 1 + arcs.len() as u32;
         }
         let list_entries = |&hop: &Hop| {
-            let create_entry = |&arc| (routers[network.get_sender(arc) as usize], arc_candidates[arc as usize ^ 1]);
+            let create_entry =
+                |&arc| (routers[network.get_sender(arc) as usize], arc_candidates[arc.reverse().index()]);
             [(hop, hop.start)].into_iter().chain(network.get_incoming_arcs(hop.router).iter().map(create_entry))
         };
         let (senders, reverse_candidates) = routers.iter().flat_map(list_entries).unzip();

@@ -87,7 +87,7 @@ impl<'a> Transition<'a> {
         }
         let unlinked_routers: HashSet<_> = border_map.iter().flat_map(BorderMap::list_unlinked_routers).collect();
         let hosted_arcs = context.graph.format.routers.iter().flat_map(|&router| network.get_incoming_arcs(router));
-        let refiltered_arcs = (hosted_arcs.map(|arc| arc ^ 1))
+        let refiltered_arcs = (hosted_arcs.map(|arc| arc.reverse()))
             .filter(|&arc| {
                 let was_unfiltered =
                     translation.find_old_arc(arc).is_some_and(|old| checkpoint.setup.is_unfiltered(old));

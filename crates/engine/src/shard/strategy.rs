@@ -99,7 +99,7 @@ pub(super) fn estimate_lane_costs(context: &Context, block: usize, base: Option<
         iterate_lanes(lanes).for_each(|lane| shares[lane] += share);
     };
     let count_dependent_arcs = |arc: ArcId| {
-        let load = context.setup.schedule.mean_loads.get(arc as usize).copied().unwrap_or(0);
+        let load = context.setup.schedule.mean_loads.get(arc.index()).copied().unwrap_or(0);
         load as usize * network.arc_count() / network.router_count()
     };
     if let Some(BlockBase { routes, seeds, .. }) = base {

@@ -22,7 +22,7 @@ pub struct Failure {
 impl Failure {
     fn list_arcs(&self, network: &Network) -> impl Iterator<Item = ArcId> {
         let router_arcs = self.routers.iter().flat_map(|&router| network.get_incoming_arcs(router)).copied();
-        self.links.iter().map(|link| 2 * link).chain(router_arcs).flat_map(|arc| [arc, arc ^ 1])
+        self.links.iter().map(|link| link.forward_arc()).chain(router_arcs).flat_map(|arc| [arc, arc.reverse()])
     }
 }
 
@@ -89,7 +89,7 @@ impl<'a> FailureSweeper<'a> {
     /// Visits each arc that is a tie either only under the failure or only without it, with the class. One may repeat.
     pub fn for_each_tie_change(&self, failure: (usize, &Failure), mut visit: impl FnMut(ArcId, ClassId)) {
         let ((failure_index, failure), bundles) = (failure, &self.simulation.graph.format.bundles);
-        let failed_arcs = failure.links.iter().flat_map(|link| [2 * link, 2 * link + 1]);
+        let failed_arcs = failure.links.iter().flat_map(|link| link.arcs());
         for block in &self.blocks {
             let was_tie = |lane: usize, arc| self.simulation.get_table(block.class_ids[lane]).is_tie(arc);
             for updates in block.effects[failure_index].ties.chunk_by(|left, right| left.bit == right.bit) {

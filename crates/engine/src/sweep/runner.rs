@@ -41,7 +41,7 @@ impl<'a> Runner<'a> {
         let mut slots = vec![0; model.network().arc_count()];
         for &router in &graph.routers {
             let arcs = model.network().get_incoming_arcs(router);
-            (FIRST_ARC_SLOT..).zip(arcs).for_each(|(slot, &arc)| slots[arc as usize] = slot);
+            (FIRST_ARC_SLOT..).zip(arcs).for_each(|(slot, &arc)| slots[arc.index()] = slot);
         }
         let planner = RoundPlanner::new(simulation, class_ids);
         let class_count = class_ids.len();
@@ -79,7 +79,7 @@ impl<'a> Runner<'a> {
         let is_on_path = |&index: &usize| {
             failures[index].routers.iter().any(|&router| get_path_lanes(&self.graph, router) != 0)
                 || failures[index].list_arcs(network).any(|arc| {
-                    let (router, slot) = (network.get_receiver(arc), self.slots[arc as usize]);
+                    let (router, slot) = (network.get_receiver(arc), self.slots[arc.index()]);
                     let lanes = get_path_lanes(&self.graph, router);
                     lanes != 0 && lanes & self.find_slot_lanes(router, slot) != 0
                 })
@@ -102,9 +102,8 @@ impl<'a> Runner<'a> {
     /// Groups the failures of two links by the link that carries more routes. All others form one group.
     fn group_failures(&self, failures: &[&Failure]) -> Vec<(Option<LinkId>, Vec<usize>)> {
         let mut sizes = foldhash::HashMap::default();
-        let mut get_size = |link: LinkId| {
-            *sizes.entry(link).or_insert_with(|| self.planner.estimate_size([2 * link, 2 * link + 1].into_iter()))
-        };
+        let mut get_size =
+            |link: LinkId| *sizes.entry(link).or_insert_with(|| self.planner.estimate_size(link.arcs().into_iter()));
         let keys = failures.iter().zip(0..).map(|(failure, index)| match (&failure.links[..], &failure.routers[..]) {
             (&[first, second], []) => (Some(std::cmp::max_by_key(first, second, |&link| get_size(link))), index),
             _ => (None, index),
@@ -139,7 +138,7 @@ impl<'a> Runner<'a> {
             let (mut task, mut first_node) = (Task { failure_index, lanes: 0, first_lane: 0 }, None);
             let used_arcs = failures[failure_index].list_arcs(network).filter(|&arc| {
                 let node = self.graph.get_node(network.get_receiver(arc));
-                let used_lanes = self.block.find_slot_lanes(self.model, node, self.slots[arc as usize]);
+                let used_lanes = self.block.find_slot_lanes(self.model, node, self.slots[arc.index()]);
                 task.lanes |= used_lanes & self.relevant_lanes[node as usize];
                 first_node = first_node.or((used_lanes != 0).then_some(node));
                 used_lanes != 0

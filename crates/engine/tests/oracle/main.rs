@@ -62,9 +62,7 @@ fn assert_stable_state(simulation: &Simulation) -> Oracle {
     oracle.assert_totals(simulation.totals());
     // The oracle has no ties, so the reference evaluator checks those.
     let network = simulation.model().network();
-    if (0..network.arc_count() as ArcId)
-        .any(|arc| network.find_arcs(network.get_receiver(arc), network.get_sender(arc)).len() > 1)
-    {
+    if network.list_arcs().any(|arc| network.find_arcs(network.get_receiver(arc), network.get_sender(arc)).len() > 1) {
         for destinations in simulation.classes().iter() {
             assert_eq!(simulation.recheck_routes(destinations[0], 1), []);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_engine::{Selection, ShardId, Simulation};
-use metaroute_network::{GeneratorOptions, Network, generate_network};
+use metaroute_network::{ArcId, GeneratorOptions, Network, generate_network};
 use metaroute_testing::{compile_policy, create_rng};
 use rand::seq::SliceRandom;
 
@@ -119,7 +119,10 @@ fn assert_convergence_with_distinct_delays(source: &str) {
     let links = (0..3000).map(|delay| format!("a,d,{delay}")).join("\n");
     let network = Network::from_csv("name\na\nd", &format!("router,neighbor,delay_us\n{links}"), ORIGIN_AT_D).unwrap();
     let simulation = converge_simulation(&Arc::new(compile_policy(source)), &network);
-    assert_eq!((simulation.get_selection(0, 0), simulation.totals().violation_count), (Selection::Learned(0), 0));
+    assert_eq!(
+        (simulation.get_selection(0, 0), simulation.totals().violation_count),
+        (Selection::Learned(ArcId(0)), 0)
+    );
 }
 
 #[test]

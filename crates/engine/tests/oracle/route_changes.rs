@@ -114,7 +114,8 @@ fn loss_of_one_origin_explores_no_paths() {
 fn loss_of_links_explores_no_paths() {
     assert_changes_per_route(MAX_CHANGES_PER_ROUTE, [3.1, 3.2, 3.3], |network| {
         let get_name = |router| network.get_router_name(router).to_owned();
-        (0..network.arc_count() as u32)
+        network
+            .list_arcs()
             .step_by(50)
             .map(|arc| Event::LinkDown {
                 router: get_name(network.get_receiver(arc)),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use metaroute_engine::Model;
-use metaroute_network::{ArcContext, GeneratorOptions, Network, generate_network};
+use metaroute_network::{ArcContext, ArcId, GeneratorOptions, Network, generate_network};
 use metaroute_policy::ir::{
     Fingerprint, Part, Predicate, ProgramDifference, Specializer, Statement, Translator, compute_fingerprint,
 };
@@ -34,7 +34,7 @@ fn collect_leaves(statement: &Statement, leaves: &mut BTreeSet<Fingerprint>) {
     }
 }
 
-fn read_arc(model: &Model, arc: u32) -> impl Fn(Operand) -> Value {
+fn read_arc(model: &Model, arc: ArcId) -> impl Fn(Operand) -> Value {
     let (program, network, bindings) = (&model.policy().program, model.network(), model.bindings());
     move |operand| ArcContext { program, network, bindings, arc, prefix: Default::default() }.get_value(operand)
 }
@@ -47,10 +47,10 @@ fn assert_rule_changes(policies: [&Policy; 2], network: &Network) -> Option<usiz
     let difference = ProgramDifference::from_rules(&translators[0], &translators[1])?;
     let parts = (0..difference.parts.len() - 1).map(Part::Extend).chain([Part::Denials]);
     let count_selected = |(part, guard): (_, &metaroute_policy::ir::Guard)| {
-        let mut selected = (0..network.arc_count() as u32).collect_vec();
+        let mut selected = network.list_arcs().collect_vec();
         guard.retain_sites(&translators[1], &mut selected, |arc| read_arc(new, arc));
         let mut specializers = translators.each_ref().map(|translator| Specializer::new(translator, part));
-        for arc in (0..network.arc_count() as u32).filter(|arc| selected.binary_search(arc).is_err()) {
+        for arc in network.list_arcs().filter(|arc| selected.binary_search(arc).is_err()) {
             let reads = [old, new].map(|model| read_arc(model, arc));
             let [old_leaves, leaves] = [0, 1].map(|side| {
                 let (id, mut leaves) = (specializers[side].specialize(&reads[side]), BTreeSet::new());

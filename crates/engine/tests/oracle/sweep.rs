@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use metaroute_engine::{Failure, FailureSweeper, Selection};
-use metaroute_network::Event;
+use metaroute_network::{Event, LinkId};
 use metaroute_testing::{Oracle, RandomCase, for_each_seed};
 use rand::Rng;
 
@@ -13,9 +13,10 @@ use crate::converge_simulation;
 fn generate_failure(case: &mut RandomCase) -> Failure {
     let (link_count, router_count) =
         [(1, 0), (1, 0), (0, 1), (2, 0), (2, 0), (3, 0), (2, 2)][case.rng.random_range(0..7)];
-    let mut choose_ids = |count, bound: usize| (0..count).map(|_| case.rng.random_range(0..bound as u32)).collect();
+    let mut choose_ids =
+        |count, bound: usize| (0..count).map(|_| case.rng.random_range(0..bound as u32)).collect::<Vec<_>>();
     Failure {
-        links: choose_ids(link_count, case.network.link_count()),
+        links: choose_ids(link_count, case.network.link_count()).into_iter().map(LinkId).collect(),
         routers: choose_ids(router_count, case.network.router_count()),
     }
 }
@@ -25,7 +26,7 @@ fn solve_failure(case: &RandomCase, failure: &Failure) -> Oracle {
     for &router in &failure.routers {
         network.apply(&Event::RouterCrash { router: network.get_router_name(router).to_owned() }).unwrap();
     }
-    Oracle::solve_subgraph(&case.policy.program, &network, |arc| !failure.links.contains(&(arc / 2)))
+    Oracle::solve_subgraph(&case.policy.program, &network, |arc| !failure.links.contains(&arc.link()))
 }
 
 #[test]

@@ -57,7 +57,7 @@ impl<'a> Links<'a> {
         let tests = tests.sorted_by_key(|test| test.0).collect_vec();
         let Some((arc_count, arcs, ..)) = tests.first() else { return Ok(true) };
         let index = arcs.iter().copied().flatten().position(|&(_, arc)| {
-            tests[1..].iter().all(|(_, _, column, domain)| domain.contains(column.values[arc as usize]))
+            tests[1..].iter().all(|(_, _, column, domain)| domain.contains(column.values[arc.index()]))
         });
         budget.count_visits(index.unwrap_or(*arc_count))?;
         Ok(index.is_some())
@@ -74,7 +74,7 @@ impl<'a> Links<'a> {
             };
             if is_symbol && value != ABSENT { compute_symbol_key(&bindings.symbols()[value as usize]) } else { value }
         };
-        let values = (0..network.arc_count() as ArcId).map(read_value).collect_vec();
-        Column { sorted: values.iter().copied().zip(0..).sorted_unstable().collect(), values }
+        let values = network.list_arcs().map(read_value).collect_vec();
+        Column { sorted: values.iter().copied().zip(network.list_arcs()).sorted_unstable().collect(), values }
     }
 }

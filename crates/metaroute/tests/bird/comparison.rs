@@ -9,7 +9,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_analysis::{Executor, ExplainQuery, Job, JobReport, NetworkState, Slice, Task};
 use metaroute_engine::{Model, Progress, Selection, Simulation};
-use metaroute_network::{ArcId, DestinationId, Event, Network, RouterId};
+use metaroute_network::{DestinationId, Event, LinkId, Network, RouterId};
 use metaroute_policy::{Policy, Sources};
 use serde_json::Value;
 use std::net::IpAddr;
@@ -96,11 +96,12 @@ impl Comparison {
     pub(crate) fn fail_busiest_link(&mut self) {
         let mut route_counts = vec![0; self.network.link_count()];
         let links = self.simulate_routes().into_iter().flat_map(Routes::into_values).flatten();
-        links.for_each(|link| route_counts[link as usize] += 1);
-        let arc = 2 * (0..route_counts.len()).max_by_key(|&link| route_counts[link]).unwrap() as ArcId;
+        links.for_each(|link| route_counts[link.index()] += 1);
+        let arc =
+            LinkId::from_index((0..route_counts.len()).max_by_key(|&link| route_counts[link]).unwrap()).forward_arc();
         let ends = [self.network.get_receiver(arc), self.network.get_sender(arc)];
         let commands =
-            self.network.find_arcs(ends[0], ends[1]).iter().map(|arc| format!("link set link{} down", arc / 2));
+            self.network.find_arcs(ends[0], ends[1]).iter().map(|arc| format!("link set link{} down", arc.link()));
         self.daemons[ends[0] as usize].run_ip(commands);
         let [router, neighbor] = ends.map(|router| self.network.get_router_name(router).to_owned());
         self.network.apply(&Event::LinkDown { router, neighbor }).unwrap();
@@ -205,7 +206,7 @@ impl Comparison {
             let link = match simulation.get_selection(router, destination) {
                 Selection::Prohibited => return None,
                 Selection::Originated => None,
-                Selection::Learned(arc) => Some(arc / 2),
+                Selection::Learned(arc) => Some(arc.link()),
             };
             Some((self.network.get_prefix(destination), link))
         };

@@ -139,7 +139,7 @@ impl Daemon {
 }
 
 fn parse_link(line: &str, marker: &str) -> Option<LinkId> {
-    line.split_once(marker)?.1.split(' ').next()?.parse().ok()
+    line.split_once(marker)?.1.split(' ').next()?.parse().ok().map(LinkId)
 }
 
 fn run_tool(command: &mut Command) -> String {

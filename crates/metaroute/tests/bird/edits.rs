@@ -4,6 +4,7 @@ use crate::common::get_repository_path;
 use crate::comparison::{Comparison, start_comparison};
 use crate::wiring::Wiring;
 use itertools::Itertools;
+use metaroute_network::LinkId;
 use std::fs;
 
 const HOPS: &str = "policy hops = distance(max = 99) { originate 0 extend add 1 }";
@@ -71,7 +72,7 @@ fn removing_a_parallel_link_keeps_the_session_of_the_other() {
     comparison.reload_configurations();
     comparison.wait_for_agreement("removal", || {
         let routes = comparison.get_daemon("a").read_kernel_routes();
-        (routes.values().flatten().collect_vec() != [&1, &1]).then(|| format!("{routes:?}"))
+        (routes.values().flatten().collect_vec() != [&LinkId(1), &LinkId(1)]).then(|| format!("{routes:?}"))
     });
 }
 

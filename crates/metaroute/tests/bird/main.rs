@@ -56,7 +56,7 @@ fn bird_agrees_on_the_example_policies() {
     let directory = TempDir::new().unwrap();
     generated.write(&directory).unwrap();
     let network = generated.files.parse().unwrap();
-    let mut arcs = 0..network.arc_count() as u32;
+    let mut arcs = network.list_arcs();
     assert!(arcs.any(|arc| network.find_arcs(network.get_receiver(arc), network.get_sender(arc)).len() > 1));
     assert!(network.prefixes().iter().any(|prefix| prefix.addr().is_ipv6()));
     let paths =

@@ -2,7 +2,7 @@
 
 use crate::support::bind_origin_column;
 use itertools::Itertools;
-use metaroute_network::{EventScript, Network};
+use metaroute_network::{ArcId, EventScript, Network};
 use metaroute_policy::Sources;
 use proptest::prelude::*;
 
@@ -45,7 +45,10 @@ fn apply_events(events: &[&str]) -> Network {
 
 fn describe_state(network: &Network) -> String {
     let arcs = (0..6).map(|arc| {
-        (network.is_arc_up(arc), ["relation", "delay_us"].map(|column| network.get_link_attribute(arc, column)))
+        (
+            network.is_arc_up(ArcId(arc)),
+            ["relation", "delay_us"].map(|column| network.get_link_attribute(ArcId(arc), column)),
+        )
     });
     let columns = ["class", "med"].map(|column| bind_origin_column(network, column));
     let destinations = network.prefixes().iter().sorted().map(|prefix| {
@@ -59,7 +62,7 @@ fn describe_state(network: &Network) -> String {
 
 #[test]
 fn a_link_is_up_only_without_any_fault() {
-    let list_links_up = |events: &[&str]| [0, 2, 4].map(|arc| apply_events(events).is_arc_up(arc));
+    let list_links_up = |events: &[&str]| [0, 2, 4].map(ArcId).map(|arc| apply_events(events).is_arc_up(arc));
     assert_eq!(list_links_up(&["link-down b a"]), [false, false, true]);
     assert_eq!(list_links_up(&["router-crash c", "link-up b c", "heal"]), [true, true, false]);
     assert_eq!(list_links_up(&["isolate name=a", "ISOLATE Region = far east"]), [false; 3]);
@@ -69,7 +72,7 @@ fn a_link_is_up_only_without_any_fault() {
 #[test]
 fn link_set_mirrors_the_relation_on_every_parallel_link() {
     let network = apply_events(&["link-set b a relation=customer delay_us=9"]);
-    let list_cells = |column| [0, 1, 2, 3, 4].map(|arc| network.get_link_attribute(arc, column).unwrap());
+    let list_cells = |column| [0, 1, 2, 3, 4].map(ArcId).map(|arc| network.get_link_attribute(arc, column).unwrap());
     assert_eq!(list_cells("relation"), ["provider", "customer", "customer", "provider", "peer"]);
     assert_eq!(list_cells("delay_us"), ["9", "9", "9", "9", "4"]);
 }
@@ -173,7 +176,7 @@ fn isolate_selects_every_spelling_of_a_value() {
     for (selector, expected) in [("tier=core", [true, false]), ("asn=1", [true, false]), ("name=a", [false, true])] {
         let mut network = network.clone();
         network.apply(&format!("isolate {selector}").parse().unwrap()).unwrap();
-        assert_eq!([0, 2].map(|arc| network.is_arc_up(arc)), expected, "{selector}");
+        assert_eq!([0, 2].map(ArcId).map(|arc| network.is_arc_up(arc)), expected, "{selector}");
     }
     let policy = "attribute router.tier: symbol(3)  policy hops = distance(max = 9) { originate 0 extend add 1 }";
     let program = metaroute_policy::compile(&Sources::from_text("test.mr", policy)).unwrap().program;

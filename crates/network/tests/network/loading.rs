@@ -2,7 +2,7 @@
 
 use crate::support::{bind_origin_column, compile_declarations};
 use itertools::Itertools;
-use metaroute_network::{GeneratorOptions, Network, NetworkFiles, generate_network, hash_text};
+use metaroute_network::{ArcId, GeneratorOptions, Network, NetworkFiles, generate_network, hash_text};
 use metaroute_policy::ABSENT;
 use rand::{SeedableRng, seq::SliceRandom};
 
@@ -16,7 +16,7 @@ fn describe_network(network: &Network) -> Vec<String> {
     let get_name = |router| network.get_router_name(router);
     let routers = (0..network.router_count() as u32)
         .map(|router| format!("{} {}", get_name(router), network.get_router_attribute(router, "region").unwrap()));
-    let arcs = (0..network.arc_count() as u32).map(|arc| {
+    let arcs = network.list_arcs().map(|arc| {
         let cells = ["relation", "delay_us"].map(|column| network.get_link_attribute(arc, column).unwrap());
         format!("{} {} {}", get_name(network.get_receiver(arc)), get_name(network.get_sender(arc)), cells.join(" "))
     });
@@ -35,7 +35,10 @@ fn reads_directions_parallel_links_and_originations() {
     let expected = "C east|a east|b west|a b customer 10|b a provider 20|C a peer 5|a C peer 5|b a internal 7|\
                     a b internal 7|10.0.0.0/8 a -|10.1.0.0/16 C 4 b 3|2001:db8::/32 a -";
     assert_eq!(describe_network(&network).join("|"), expected);
-    assert_eq!((network.get_incoming_arcs(1), network.find_arcs(1, 2)), (&[3, 0, 5][..], &[0, 5][..]));
+    assert_eq!(
+        (network.get_incoming_arcs(1), network.find_arcs(1, 2)),
+        (&[3, 0, 5].map(ArcId)[..], &[0, 5].map(ArcId)[..])
+    );
     assert_eq!(network.find_matching_destinations("10.1.2.3".parse().unwrap()).collect_vec(), [1, 0]);
     assert_eq!(network.find_matching_destinations("11.1.2.3".parse().unwrap()).count(), 0);
     let parse_links = |links: String| Network::from_csv(ROUTERS, &links, DESTINATIONS).unwrap();
@@ -47,7 +50,7 @@ fn reads_directions_parallel_links_and_originations() {
 fn caches_the_hashes_of_the_digest() {
     let network = Network::from_csv(ROUTERS, LINKS, DESTINATIONS).unwrap();
     assert_eq!(hash_text("abc").swap_bytes(), 0xba78_16bf_8f01_cfea);
-    assert_eq!([network.get_arc_hash(1), network.get_origin_hash(0)], ["b a", "C C"].map(hash_text));
+    assert_eq!([network.get_arc_hash(ArcId(1)), network.get_origin_hash(0)], ["b a", "C C"].map(hash_text));
     let expected = ["10.1.0.0/16", "2001:db8::/32"].map(|text| hash_text(text) | 1);
     assert_eq!([network.get_prefix_hash(1), network.get_prefix_hash(2)], expected);
 }
@@ -136,7 +139,7 @@ fn chunks_keep_the_order_cells_and_lines_of_links() {
     let network = Network::from_csv(ROUTERS, &links, DESTINATIONS).unwrap();
     let bindings = network.bind(&compile_declarations("attribute link.delay_us: 0..40_000")).unwrap();
     let expected_delays = (0..40_000).flat_map(|link| [link % 30_000, link]);
-    itertools::assert_equal((0..80_000).map(|arc| bindings.get_link_value(0, arc)), expected_delays);
+    itertools::assert_equal((0..80_000).map(ArcId).map(|arc| bindings.get_link_value(0, arc)), expected_delays);
     for (domain, expected_location) in [("1..40_000", "links.csv:2:"), ("0..34_999", "links.csv:35002:")] {
         let error = network.bind(&compile_declarations(&format!("attribute link.delay_us: {domain}"))).unwrap_err();
         assert!(error.to_string().starts_with(expected_location), "{error}");
@@ -151,11 +154,11 @@ fn binding_converts_cells() {
          attribute router.region: symbol(2)  attribute origin.med: optional 0..4  attribute link.cost: optional 0..1",
     );
     let bindings = network.bind(&program).unwrap();
-    assert_eq!(bindings.symbols()[bindings.get_link_value(0, 2) as usize], "peer");
-    assert_eq!([0, 1, 3].map(|arc| bindings.get_link_value(1, arc)), [10, 20, 5]);
+    assert_eq!(bindings.symbols()[bindings.get_link_value(0, ArcId(2)) as usize], "peer");
+    assert_eq!([0, 1, 3].map(ArcId).map(|arc| bindings.get_link_value(1, arc)), [10, 20, 5]);
     assert_eq!(bindings.symbols()[bindings.get_router_value(2, 2) as usize], "west");
     let get_med = |destination| bindings.get_origin_value(3, network.get_originations(destination)[0].profile);
-    assert_eq!([get_med(0), get_med(1), bindings.get_link_value(4, 0)], [ABSENT, 4, ABSENT]);
+    assert_eq!([get_med(0), get_med(1), bindings.get_link_value(4, ArcId(0))], [ABSENT, 4, ABSENT]);
     assert!(bindings.warnings()[0].message.starts_with("link.cost is always absent"));
 }
 

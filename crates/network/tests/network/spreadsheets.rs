@@ -1,7 +1,7 @@
 //! Files that a CSV parser alone would misread without an error.
 
 use crate::support::compile_declarations;
-use metaroute_network::{Network, NetworkFiles};
+use metaroute_network::{ArcId, Network, NetworkFiles};
 use metaroute_policy::Sources;
 
 fn parse_routers(routers: &str) -> Result<Network, String> {
@@ -66,7 +66,7 @@ fn a_number_with_an_unquoted_comma_is_refused() {
     for links in
         ["delay_us,metric\na,b,1,500\na,b,2", "delay_us,notes\na,b,1, 500", "delay_us,metric\na,b,1,500,\na,b,2,3,"]
     {
-        assert_eq!(parse_links(links).unwrap().get_link_attribute(0, "delay_us"), Some("1"), "{links}");
+        assert_eq!(parse_links(links).unwrap().get_link_attribute(ArcId(0), "delay_us"), Some("1"), "{links}");
     }
 }
 
@@ -103,7 +103,7 @@ fn spellings_that_look_the_same_are_one_name() {
     for event in ["isolate region=Zu\u{308}rich Ost", "link-down e\u{301} c"] {
         network.apply(&event.parse().unwrap()).unwrap();
     }
-    assert!(!network.is_arc_up(0));
+    assert!(!network.is_arc_up(ArcId(0)));
 }
 
 #[test]
@@ -115,7 +115,7 @@ fn adjacent_numbers_are_two_cells_if_quoted_or_in_a_column_of_numbers() {
         "delay_us,circuit,note\na,b,\"1\",417,\"1,417\"\na,b,1,PS-1,",
         &late_number,
     ] {
-        assert_eq!(parse_links(links).unwrap().get_link_attribute(0, "delay_us"), Some("1"), "{links}");
+        assert_eq!(parse_links(links).unwrap().get_link_attribute(ArcId(0), "delay_us"), Some("1"), "{links}");
     }
 }
 
@@ -125,7 +125,7 @@ fn written_files_parse_to_the_same_network() {
         let network = Network::from_csv("name\na\nb", &format!("router;neighbor;metric;{rows}"), "prefix,router");
         let files = network.unwrap().to_files();
         let parsed = files.parse().unwrap();
-        assert_eq!((parsed.get_link_attribute(0, "metric"), parsed.to_files()), (Some("10"), files));
+        assert_eq!((parsed.get_link_attribute(ArcId(0), "metric"), parsed.to_files()), (Some("10"), files));
     }
 }
 
@@ -141,7 +141,8 @@ fn padding_may_precede_a_quoted_cell() {
         [("\"leased, wave\"", "leased, wave"), ("\t\"a, \"\"b\"\"\" ", "a, \"b\""), ("\"a\nb\"", "a\nb")]
     {
         let network = parse_links(&format!(" note, drain\na, b, {cell}, no\na, b, \"x, \", yes")).unwrap();
-        let cells = [(0, "note"), (0, "drain"), (2, "drain")].map(|(arc, name)| network.get_link_attribute(arc, name));
+        let cells =
+            [(0, "note"), (0, "drain"), (2, "drain")].map(|(arc, name)| network.get_link_attribute(ArcId(arc), name));
         assert_eq!(cells, [expected, "no", "yes"].map(Some));
     }
 }
@@ -236,11 +237,11 @@ fn quoted_line_is_a_link_only_if_it_names_a_router() {
         ("patched at\nb, port 3, left", false),
     ] {
         match parse_links(&format!("note\na,b,\"{note}\"\n")) {
-            Ok(network) => assert_eq!((network.get_link_attribute(0, "note"), is_link), (Some(note), false)),
+            Ok(network) => assert_eq!((network.get_link_attribute(ArcId(0), "note"), is_link), (Some(note), false)),
             Err(message) => assert!(is_link && message.contains(":2: a pair of quotes"), "{note}: {message}"),
         }
         let written = parse_links(&format!("note\n\"a\",\"b\",\"{note}\"\n")).unwrap().to_files();
-        assert_eq!(written.parse().unwrap().get_link_attribute(0, "note"), Some(note));
+        assert_eq!(written.parse().unwrap().get_link_attribute(ArcId(0), "note"), Some(note));
     }
 }
 
@@ -270,7 +271,7 @@ fn a_line_of_a_note_is_no_row_if_a_key_has_the_wrong_form() {
     for note in ["x\n#fra,lon\nend", "x\n# fra,lon", "x\n#fra,lon"] {
         let links = format!("router,neighbor,note\nams,fra,\"{note}\"\n");
         let network = Network::from_csv(routers, &links, "prefix,router").unwrap();
-        assert_eq!(network.get_link_attribute(0, "note"), Some(note));
+        assert_eq!(network.get_link_attribute(ArcId(0), "note"), Some(note));
         let network = parse_routers(&format!("name,note\nams,\"{note}\"\n")).unwrap();
         assert_eq!(network.get_router_attribute(0, "note"), Some(note));
     }
@@ -289,7 +290,8 @@ fn a_line_of_a_note_is_no_row_if_a_key_has_the_wrong_form() {
 #[should_panic(expected = "known issue")]
 fn a_split_number_before_a_column_of_numbers_is_not_silently_misread() {
     let is_misread = parse_links("delay_us,metric\na,b,1,500\na,b,400,7").is_ok_and(|network| {
-        network.get_link_attribute(0, "delay_us") != Some("1500") && network.list_file_warnings().next().is_none()
+        network.get_link_attribute(ArcId(0), "delay_us") != Some("1500")
+            && network.list_file_warnings().next().is_none()
     });
     assert!(!is_misread, "known issue: a delay of 1,500 is read as a delay and a metric");
 }

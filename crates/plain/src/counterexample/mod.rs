@@ -9,7 +9,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
-use metaroute_network::{ArcId, NetworkError, NetworkFiles};
+use metaroute_network::{NetworkError, NetworkFiles};
 use metaroute_policy::{Policy, Program};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -111,7 +111,7 @@ fn run_schedules(rules: Rules) -> Option<Finding> {
 
 fn find_offending_extension(protocol: &Protocol) -> Option<Finding> {
     let rules @ Rules { program, network, .. } = Some(&protocol.rules).filter(|rules| rules.upgrade.is_none())?;
-    (0..network.arc_count() as ArcId).find_map(|arc| {
+    network.list_arcs().find_map(|arc| {
         let entry = &protocol.routes[network.get_sender(arc) as usize];
         let (route, extension) = (entry.as_ref()?, rules.extend_route(arc, entry)?);
         program.compare(&extension.weight, &route.weight).is_le().then(|| Finding::OffendingExtension {

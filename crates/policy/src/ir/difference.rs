@@ -117,11 +117,11 @@ impl Guard {
     }
 
     /// Removes the ascending `sites` of the new version whose attributes make it false. `read_site` gives the attributes of one.
-    pub fn retain_sites<R: Fn(Operand) -> Value>(
+    pub fn retain_sites<S: Copy + Ord, R: Fn(Operand) -> Value>(
         &self,
         new: &Translator,
-        sites: &mut Vec<u32>,
-        read_site: impl Fn(u32) -> R,
+        sites: &mut Vec<S>,
+        read_site: impl Fn(S) -> R,
     ) {
         retain_sites((&self.condition, true), new, sites, &read_site);
     }
@@ -133,11 +133,11 @@ impl Guard {
 }
 
 /// Removes the `sites`, which are ascending, whose attributes rule out that `term` has `result`.
-fn retain_sites<R: Fn(Operand) -> Value>(
+fn retain_sites<S: Copy + Ord, R: Fn(Operand) -> Value>(
     (term, result): (&ConditionTerm, bool),
     new: &Translator,
-    sites: &mut Vec<u32>,
-    read_site: &impl Fn(u32) -> R,
+    sites: &mut Vec<S>,
+    read_site: &impl Fn(S) -> R,
 ) {
     poll_cancellation();
     // One pass for each comparison has a short loop.

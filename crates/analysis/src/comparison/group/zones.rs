@@ -92,7 +92,7 @@ impl GroupComparison<'_> {
                 && forests[NEW]
                     .list_arcs(head)
                     .flat_map(|arc| self.forwardings[NEW].list_members(arc))
-                    .any(|arc| difference.arcs.contains(arc as usize))
+                    .any(|arc| difference.arcs.contains(arc.index()))
         };
         let find_shift = |&head: &RouterId| {
             let ids = [pair.match_router(NEW, head).filter(|_| !difference.routers.contains(head as usize))?, head];

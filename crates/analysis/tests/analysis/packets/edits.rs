@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use metaroute_analysis::*;
 use metaroute_engine::{Model, Simulation};
-use metaroute_network::{Network, NetworkFiles};
+use metaroute_network::{ArcId, Network, NetworkFiles};
 use metaroute_testing::{EditSequence, for_each_seed};
 use std::sync::Arc;
 
@@ -25,8 +25,8 @@ fn add_demands(network: &Network) -> Network {
 /// Returns whether two routers that are linked in both `networks` have a relation in the second that the first lacks.
 fn edits_relation(networks: [&Network; 2]) -> bool {
     let [old, new] = networks.map(|network| {
-        let list_ends = |arc| [arc, arc ^ 1].map(|arc| network.get_router_name(network.get_receiver(arc)));
-        let arcs = 0..network.arc_count() as u32;
+        let list_ends = |arc: ArcId| [arc, arc.reverse()].map(|arc| network.get_router_name(network.get_receiver(arc)));
+        let arcs = network.list_arcs();
         arcs.map(|arc| (list_ends(arc), network.get_link_attribute(arc, "relation"))).into_group_map()
     });
     new.iter().any(|(ends, cells)| old.get(ends).is_some_and(|old| cells.iter().any(|cell| !old.contains(cell))))
