@@ -233,7 +233,7 @@ impl Routes<'_> {
     /// The best remaining offer is final, because the policy is strictly monotonic.
     fn find_path_without_failures(&self, target: RouterId) -> Option<Path> {
         let network = self.model.network();
-        let (arcs, routers) = (network.list_arcs(), 0..network.router_count() as RouterId);
+        let (arcs, routers) = (network.list_arcs(), network.list_routers());
         if arcs.clone().all(|arc| network.is_arc_up(arc)) && routers.clone().all(|id| network.is_router_live(id)) {
             return None;
         }
@@ -251,20 +251,20 @@ impl Routes<'_> {
             Some(create_offer(router, None, weight))
         }));
         while let Some(Offer { router, arc, weight, .. }) = offers.pop() {
-            if selections[router as usize] != Selection::Prohibited {
+            if selections[router.index()] != Selection::Prohibited {
                 continue;
             }
-            selections[router as usize] = arc.map_or(Selection::Originated, Selection::Learned);
+            selections[router.index()] = arc.map_or(Selection::Originated, Selection::Learned);
             for &arc in outgoing_arcs.get(&router).into_iter().flatten() {
                 let receiver = network.get_receiver(arc);
-                if selections[receiver as usize] == Selection::Prohibited
+                if selections[receiver.index()] == Selection::Prohibited
                     && let Ok(weight) = self.evaluator.extend_weight(self.destination, &weight, arc)
                 {
                     offers.push(create_offer(receiver, Some(arc), weight));
                 }
             }
         }
-        Path::trace(network, target, |router| selections[router as usize])
+        Path::trace(network, target, |router| selections[router.index()])
     }
 
     /// Searches breadth-first through the routers that have no route, for offers that they cannot use.
@@ -273,7 +273,7 @@ impl Routes<'_> {
         let mut is_visited = vec![false; network.router_count()];
         let (mut queue, mut stops) = (VecDeque::from([start]), Vec::new());
         while let Some(router) = queue.pop_front().filter(|_| stops.len() < STOP_SEARCH_LIMIT) {
-            if std::mem::replace(&mut is_visited[router as usize], true) {
+            if std::mem::replace(&mut is_visited[router.index()], true) {
                 continue;
             }
             for source in self.list_sources(router) {

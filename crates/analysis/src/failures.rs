@@ -63,7 +63,7 @@ pub(crate) fn list_cases(table: &RouterTable, query: &SweepQuery) -> Result<Vec<
 pub(crate) fn list_missing_groups(network: &Network, kinds: &[FailureKind]) -> impl Iterator<Item = String> {
     let has_region = |router| network.get_router_attribute(router, REGION_COLUMN).is_some();
     kinds.iter().filter_map(move |kind| match kind {
-        FailureKind::Region if !(0..network.router_count() as RouterId).any(has_region) => {
+        FailureKind::Region if !network.list_routers().any(has_region) => {
             Some("no router has a value in the column `region`".into())
         }
         FailureKind::Srlg if !has_shared_risk_groups(network) => {
@@ -75,7 +75,7 @@ pub(crate) fn list_missing_groups(network: &Network, kinds: &[FailureKind]) -> i
 
 fn has_shared_risk_groups(network: &Network) -> bool {
     network.list_links().any(|link| list_groups(network, link).next().is_some())
-        || (0..network.router_count() as RouterId).any(|router| list_router_groups(network, router).next().is_some())
+        || network.list_routers().any(|router| list_router_groups(network, router).next().is_some())
 }
 
 fn split_groups<'a>(cells: impl IntoIterator<Item = &'a str>) -> impl Iterator<Item = &'a str> {
@@ -96,7 +96,7 @@ fn list_live_links(network: &Network) -> impl Iterator<Item = LinkId> {
 
 /// Returns the single failures of `kind` among the links that are up and the live routers.
 pub(crate) fn list_kind(&RouterTable { network, ref types }: &RouterTable, kind: FailureKind) -> Vec<Case> {
-    let routers = (0..network.router_count() as RouterId).filter(|&router| network.is_router_live(router));
+    let routers = network.list_routers().filter(|&router| network.is_router_live(router));
     let group_routers = |column| {
         let mut groups = BTreeMap::new();
         for router in routers.clone() {

@@ -99,6 +99,6 @@ pub(crate) fn get_region(network: &Network, router: RouterId) -> &str {
 }
 
 fn list_region_ids(network: &Network) -> Vec<RouterId> {
-    let (mut ids, routers) = (foldhash::HashMap::default(), 0..network.router_count() as RouterId);
+    let (mut ids, routers) = (foldhash::HashMap::default(), network.list_routers());
     routers.map(|router| *ids.entry(get_region(network, router)).or_insert(router)).collect()
 }

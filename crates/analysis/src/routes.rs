@@ -110,7 +110,7 @@ pub fn list_routes<'a>(
     get_selection: impl Fn(RouterId, DestinationId) -> Selection + 'a,
 ) -> impl Iterator<Item = RouteRow> + 'a {
     let destinations = lookups.iter().map(|lookup| lookup.find_destinations(network)).collect_vec();
-    let pairs = lookups.iter().enumerate().cartesian_product(0..network.router_count() as RouterId);
+    let pairs = lookups.iter().enumerate().cartesian_product(network.list_routers());
     pairs.filter_map(move |((index, lookup), router)| {
         let version = get_version(router)?;
         let is_routed = |destination| get_selection(router, destination) != Selection::Prohibited;

@@ -62,12 +62,12 @@ impl Scenario {
 
     /// Switches the selected routers to `sources`. Returns the reason if the versions are not proved safe together.
     fn deploy_canary(&mut self, sources: &Sources, is_selected: &[bool]) -> Result<Option<String>, String> {
-        let routers = 0..self.network.router_count() as RouterId;
+        let routers = self.network.list_routers();
         let mut versions = self.versions.clone();
         versions
             .extend(self.versions.is_empty().then(|| (self.policy.load_policy().clone(), routers.clone().collect())));
-        versions.iter_mut().for_each(|(_, routers)| routers.retain(|&router| !is_selected[router as usize]));
-        let selected = routers.filter(|&router| is_selected[router as usize]);
+        versions.iter_mut().for_each(|(_, routers)| routers.retain(|&router| !is_selected[router.index()]));
+        let selected = routers.filter(|&router| is_selected[router.index()]);
         match versions.iter_mut().find(|(policy, _)| policy.sources == *sources) {
             Some((_, routers)) => routers.extend(selected),
             None => versions.push((

@@ -140,7 +140,7 @@ pub fn list_base_destinations(
     let kept = destinations.iter().filter_map(|&destination| match_destination(network, destination, base_network));
     let removed = base_network.list_destinations().filter(|&destination| {
         match_destination(base_network, destination, network).is_none()
-            && slices.owns_item(list_origin_routers(base_network, destination).next().unwrap_or(0))
+            && slices.owns_item(list_origin_routers(base_network, destination).next().map_or(0, |router| router.0))
     });
     kept.chain(removed).sorted().collect()
 }

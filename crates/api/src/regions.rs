@@ -128,7 +128,7 @@ fn list_routers(network: &Network, Status { nodes, outage, .. }: &Status) -> Vec
         let (worker, version) = (host.map(|host| host.id), live_host.and_then(|host| host.version));
         RouterState { name: name.to_owned(), region, worker, is_live: live_host.is_some(), version }
     };
-    (0..network.router_count() as u32).map(describe_router).collect()
+    network.list_routers().map(describe_router).collect()
 }
 
 /// Counts the links, and those that are up, for each unordered pair of names that `get_names` returns for their ends.
@@ -141,7 +141,7 @@ fn count_links<'a>(
     let missing_links: HashSet<_> = outage.links.iter().map(|ends| ends.each_ref().map(String::as_str)).collect();
     let mut counts = BTreeMap::<_, [usize; 2]>::new();
     for arc in network.list_forward_arcs() {
-        let ends = [network.get_receiver(arc), network.get_sender(arc)].map(|router| &routers[router as usize]);
+        let ends = [network.get_receiver(arc), network.get_sender(arc)].map(|router| &routers[router.index()]);
         let Some(mut names) = get_names(ends) else { continue };
         names.sort_unstable();
         let [router, neighbor] = ends.map(|end| end.name.as_str());

@@ -60,7 +60,7 @@ impl ExportDirectory<'_> {
         let is_library_outdated = self.check_replacement(LIBRARY_FILE, &library, None)?;
         let (mut file_hashes, mut outdated_files) = (BTreeMap::new(), Vec::new());
         let (mut section_hashes, mut changed_files) = (BTreeMap::new(), BTreeMap::new());
-        for router in 0..network.router_count() as RouterId {
+        for router in network.list_routers() {
             let name = network.get_router_name(router);
             let (file_name, text) = (format_file_name(name)?, render_router(router)?);
             let (hash, exported_hash) = (format_hash(&text), manifest.file_hashes.get(name));

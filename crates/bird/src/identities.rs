@@ -2,7 +2,7 @@
 
 use crate::ExportError;
 use crate::library::MARK_ASN;
-use metaroute_network::{Network, parse_integer};
+use metaroute_network::{Network, RouterId, parse_integer};
 use std::{collections::HashMap, fmt::Display, hash::Hash, net::Ipv4Addr, str::FromStr};
 
 /// Reserved by RFC 7607, RFC 6793 and RFC 7300.
@@ -39,6 +39,6 @@ fn read_unique_column<T: Copy + Display + Eq + FromStr + Hash>(
             None => Ok(value),
         }
     };
-    let values = (0..).zip(defaults).map(read_value).collect::<Result<_, String>>();
+    let values = (0..).map(RouterId).zip(defaults).map(read_value).collect::<Result<_, String>>();
     values.map_err(|message| ExportError::UnsupportedNetwork(format!("routers.csv: {message}")))
 }

@@ -5,7 +5,7 @@ use crate::links::LinkRecords;
 use crate::old_generation::hash_section;
 use crate::router::{find_generation, format_session_start};
 use itertools::Itertools;
-use metaroute_network::{Network, RouterId, hash_text};
+use metaroute_network::{Network, hash_text};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -84,7 +84,7 @@ impl Manifest {
 
     /// Returns the number of each router. New routers get the next numbers, in name order.
     pub(crate) fn assign_router_numbers(&mut self, network: &Network) -> Vec<u32> {
-        let names = (0..network.router_count() as RouterId).map(|router| network.get_router_name(router));
+        let names = network.list_routers().map(|router| network.get_router_name(router));
         names.map(|name| assign_number(&mut self.router_numbers, name.to_owned())).collect()
     }
 

@@ -38,7 +38,7 @@ pub(crate) fn list_own_routes(
         for &origination in network.get_originations(destination) {
             if let Ok(weight) = program.originate(&OriginContext { program, bindings, origination, prefix }) {
                 let values = program.components.iter().zip(&weight.0).map(translate_value).collect();
-                routes[origination.router as usize].entry((version, values)).or_default().push(prefix);
+                routes[origination.router.index()].entry((version, values)).or_default().push(prefix);
             }
         }
     }

@@ -53,7 +53,7 @@ impl Export<'_> {
              protocol kernel {{ metric {KERNEL_METRIC}; ipv4 {{ export all; }}; }}\n\
              protocol kernel {{ metric {KERNEL_METRIC}; ipv6 {{ export all; }}; }}\n",
             name = self.network.get_router_name(router),
-            id = self.router_ids[router as usize],
+            id = self.router_ids[router.index()],
         );
         // The next hop of a new route has a new route too, so a packet never returns to the old generation.
         let demotion = format!("filter {{ preference = preference - {PREFERENCES_PER_GENERATION}; accept; }}");
@@ -67,7 +67,7 @@ impl Export<'_> {
     }
 
     fn render_generation(&self, router: RouterId, previous_text: &str) -> String {
-        let (scope, own_routes) = (&self.encoding.scope, &self.own_routes[router as usize]);
+        let (scope, own_routes) = (&self.encoding.scope, &self.own_routes[router.index()]);
         let mut writer = FilterWriter::new(&self.encoding);
         let previous_sessions = list_session_heads(previous_text);
         let arcs = self.network.get_incoming_arcs(router).iter().enumerate();
@@ -104,7 +104,7 @@ impl Export<'_> {
         let (number, cost) = (self.links[arc.link().index()].number, tie_index + 1);
         let name = format!("{scope}_link{number}");
         let [local, neighbor] = [arc, arc.reverse()].map(|arc| {
-            let asn = self.asns[self.network.get_receiver(arc) as usize];
+            let asn = self.asns[self.network.get_receiver(arc).index()];
             format!("{} port {port} as {asn}", self.addresses[arc.index()])
         });
         let start = format_session_start(self.generation.number, number);

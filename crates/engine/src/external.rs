@@ -18,18 +18,15 @@ impl Simulation {
         let empty =
             Table::new(graph.format.clone(), vec![0; graph.format.bytes.len().div_ceil(8)], Findings::default());
         let build_table = |destinations: &[DestinationId]| {
-            let slots = (0..network.router_count() as RouterId).filter_map(|router| {
-                match get_selection(router, destinations[0]) {
-                    Selection::Prohibited => None,
-                    Selection::Originated => Some((router, ORIGINATED_SLOT)),
-                    Selection::Learned(arc) => Some((
-                        router,
-                        FIRST_ARC_SLOT
-                            + network.get_incoming_arcs(router).iter().position(|&other| other == arc)? as u32,
-                    )),
-                }
+            let slots = network.list_routers().filter_map(|router| match get_selection(router, destinations[0]) {
+                Selection::Prohibited => None,
+                Selection::Originated => Some((router, ORIGINATED_SLOT)),
+                Selection::Learned(arc) => Some((
+                    router,
+                    FIRST_ARC_SLOT + network.get_incoming_arcs(router).iter().position(|&other| other == arc)? as u32,
+                )),
             });
-            let mut table = empty.apply_patch(slots.collect(), Vec::new());
+            let mut table = empty.apply_patch(slots.map(|(router, slot)| (router.0, slot)).collect(), Vec::new());
             table.ties = evaluate_ties(&model, destinations[0], &table);
             (Arc::new(table), 0)
         };

@@ -146,9 +146,8 @@ impl Graph {
     ) -> Self {
         let (network, routers, roles) = (model.network(), schedule.groups.concat(), schedule.to_roles());
         let mut nodes = vec![None; network.router_count()];
-        (0..).zip(&routers).for_each(|(node, &router)| nodes[router as usize] = Some(node));
-        let get_node =
-            |router: RouterId| nodes[router as usize].expect("hosted routers and their neighbors have nodes");
+        (0..).zip(&routers).for_each(|(node, &router)| nodes[router.index()] = Some(node));
+        let get_node = |router: RouterId| nodes[router.index()].expect("hosted routers and their neighbors have nodes");
         let (mut groups, mut properties) = (Vec::new(), Vec::new());
         for (group, members) in (0..).zip(&schedule.groups) {
             groups.push(properties.len()..properties.len() + members.len());
@@ -159,12 +158,12 @@ impl Graph {
                 operand_bound: 0,
             }));
         }
-        let hosted = (0..network.router_count() as RouterId).filter(|&router| is_hosted(router)).collect_vec();
+        let hosted = network.list_routers().filter(|&router| is_hosted(router)).collect_vec();
         let node_count = routers.len() + if hosted.len() < nodes.len() { nodes.len() } else { 0 };
         let get_path_node =
-            |router| if is_hosted(router) { get_node(router) } else { routers.len() as NodeIndex + router };
+            |router| if is_hosted(router) { get_node(router) } else { routers.len() as NodeIndex + router.0 };
         let (mut entries, mut path_entries) = (Vec::new(), Vec::new());
-        for router in 0..network.router_count() as RouterId {
+        for router in network.list_routers() {
             for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(router)) {
                 let extension = model.get_extension(arc);
                 if network.is_arc_up(arc) && extension != Extensions::CLOSED && !is_cut(arc) {
@@ -226,7 +225,7 @@ impl Graph {
                     Selection::from_slot(network, router, block.get_slot(model, node, lane))
                 {
                     *next_hop = Some(network.get_sender(arc));
-                    tree[router as usize] = *next_hop;
+                    tree[router.index()] = *next_hop;
                 }
             }
             let (routed, offers) = block.list_offered_lanes((model, self), node);
@@ -267,23 +266,23 @@ impl Graph {
     /// Returns the node of a hosted router, or of a neighbor of one.
     #[inline]
     pub(crate) fn get_node(&self, router: RouterId) -> NodeIndex {
-        self.nodes[router as usize].expect("the router is in the graph")
+        self.nodes[router.index()].expect("the router is in the graph")
     }
 
     pub(crate) fn find_hosted_node(&self, router: RouterId) -> Option<NodeIndex> {
-        self.nodes[router as usize].filter(|&node| self.is_hosted(node))
+        self.nodes[router.index()].filter(|&node| self.is_hosted(node))
     }
 
     /// Returns the node of `router` if it is hosted, and otherwise its path node.
     #[inline]
     pub(crate) fn get_path_node(&self, router: RouterId) -> NodeIndex {
-        self.find_hosted_node(router).unwrap_or(self.routers.len() as NodeIndex + router)
+        self.find_hosted_node(router).unwrap_or(self.routers.len() as NodeIndex + router.0)
     }
 
     /// Returns the router of a node or a path node.
     #[inline(always)]
     pub(crate) fn get_router(&self, node: NodeIndex) -> RouterId {
-        self.routers.get(node as usize).copied().unwrap_or_else(|| node - self.routers.len() as NodeIndex)
+        self.routers.get(node as usize).copied().unwrap_or_else(|| RouterId(node - self.routers.len() as NodeIndex))
     }
 
     /// Returns the index of the incoming edge of `node` that has `slot`, unless there is no such usable arc.

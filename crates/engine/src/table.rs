@@ -202,7 +202,7 @@ impl Table {
     #[inline]
     pub(crate) fn find_slot(&self, router: RouterId) -> u32 {
         let TableFormat { routers, hosts_all_routers, .. } = &*self.format;
-        let router_index = if *hosts_all_routers { Ok(router as usize) } else { routers.binary_search(&router) };
+        let router_index = if *hosts_all_routers { Ok(router.index()) } else { routers.binary_search(&router) };
         router_index.map_or(PROHIBITED_SLOT, |router_index| self.get_slot(router_index))
     }
 

@@ -28,7 +28,7 @@ pub(crate) struct Bundles {
 impl Bundles {
     pub(crate) fn new(network: &Network) -> Self {
         let (mut items, mut arcs) = (Vec::new(), Vec::<ArcId>::new());
-        for receiver in 0..network.router_count() as RouterId {
+        for receiver in network.list_routers() {
             let has_same_sender = |&left: &ArcId, &right: &ArcId| network.get_sender(left) == network.get_sender(right);
             let mut first_slot = FIRST_ARC_SLOT;
             for members in network.get_incoming_arcs(receiver).chunk_by(has_same_sender) {

@@ -9,7 +9,7 @@ use crate::table::{ORIGINATED_SLOT, PROHIBITED_SLOT};
 use crate::translation::Translation;
 use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Simulation};
 use itertools::Itertools;
-use metaroute_network::DestinationId;
+use metaroute_network::{DestinationId, RouterId};
 use rayon::prelude::*;
 use std::{borrow::Cow, sync::Arc};
 
@@ -128,7 +128,7 @@ fn interleave_blocks(class_ids: &[ClassId]) -> Vec<ClassId> {
 impl OutdatedTable {
     /// Returns the number of routers whose selection differs in `new`, including those whose link has been removed.
     fn count_switches(&self, new: &crate::Table) -> u64 {
-        let is_lost = |&&(router, _): &&(u32, u32)| new.get_slot(router as usize) == PROHIBITED_SLOT;
+        let is_lost = |&&(router, _): &&(RouterId, u32)| new.get_slot(router.index()) == PROHIBITED_SLOT;
         self.table.count_differences(new) + self.changed_slots.iter().filter(is_lost).count() as u64
     }
 }

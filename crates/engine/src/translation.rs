@@ -42,7 +42,7 @@ impl<'a> Translation<'a> {
     }
 
     pub(crate) fn find_new_router(&self, old_router: RouterId) -> Option<RouterId> {
-        self.maps.as_ref().map_or(Some(old_router), |maps| maps.routers[old_router as usize])
+        self.maps.as_ref().map_or(Some(old_router), |maps| maps.routers[old_router.index()])
     }
 
     pub(crate) fn find_old_arc(&self, arc: ArcId) -> Option<ArcId> {
@@ -83,12 +83,12 @@ impl<'a> Translation<'a> {
         let (mut groups, mut indexes) =
             (old_groups.map(translate_group).collect_vec(), vec![None; self.new.router_count()]);
         for (index, group) in groups.iter().enumerate() {
-            group.iter().for_each(|&router| indexes[router as usize] = Some(index));
+            group.iter().for_each(|&router| indexes[router.index()] = Some(index));
         }
-        let added = indexes.iter().positions(Option::is_none).map(|router| router as RouterId).collect_vec();
+        let added = indexes.iter().positions(Option::is_none).map(RouterId::from_index).collect_vec();
         for &router in &added {
             let index =
-                self.new.get_incoming_arcs(router).iter().find_map(|&arc| indexes[self.new.get_sender(arc) as usize]);
+                self.new.get_incoming_arcs(router).iter().find_map(|&arc| indexes[self.new.get_sender(arc).index()]);
             groups.get_mut(index.unwrap_or(0))?.push(router);
         }
         (added.len() <= indexes.len().div_ceil(MAX_ADDED_FRACTION)).then_some(groups)
@@ -100,7 +100,7 @@ impl<'a> Translation<'a> {
         metaroute_policy::poll_cancellation();
         let (mut findings, mut patch, mut changed_slots) = (table.findings.clone(), Vec::new(), Vec::new());
         for &old_router in &maps.irregular_routers {
-            let (router, old_slot) = (maps.routers[old_router as usize], table.get_slot(old_router as usize));
+            let (router, old_slot) = (maps.routers[old_router.index()], table.get_slot(old_router.index()));
             let slot = match Selection::from_slot(self.old, old_router, old_slot) {
                 Selection::Learned(arc) => maps.slots[arc.index()],
                 _ => router.map_or(PROHIBITED_SLOT, |_| old_slot),
@@ -109,10 +109,10 @@ impl<'a> Translation<'a> {
                 findings.replace_slot(self.old, old_router, [old_slot, slot]);
                 changed_slots.extend(router.map(|router| (router, slot)));
             }
-            patch.extend(router.map(|router| (router, slot)));
+            patch.extend(router.map(|router| (router.0, slot)));
         }
         let find_bit = |old_arc: ArcId| {
-            let router = maps.routers[self.old.get_receiver(old_arc) as usize]?;
+            let router = maps.routers[self.old.get_receiver(old_arc).index()]?;
             let index = maps.slots[old_arc.index()].checked_sub(FIRST_ARC_SLOT)?;
             format.bundles.find_bit(self.new.get_incoming_arcs(router)[index as usize])
         };
@@ -123,12 +123,12 @@ impl<'a> Translation<'a> {
 
 impl Maps {
     fn new(old: &Network, new: &Network) -> Self {
-        let old_routers = 0..old.router_count() as RouterId;
+        let old_routers = old.list_routers();
         let routers = old_routers.clone().map(|router| new.find_router(old.get_router_name(router))).collect_vec();
         let (mut arcs, mut slots) = (vec![None; new.arc_count()], vec![PROHIBITED_SLOT; old.arc_count()]);
         for (old_router, router) in old_routers.clone().zip(&routers) {
             let new_arcs = (FIRST_ARC_SLOT..).zip(router.map_or(&[][..], |router| new.get_incoming_arcs(router)));
-            let get_sender = |&arc| Some((arc, routers[old.get_sender(arc) as usize]?));
+            let get_sender = |&arc| Some((arc, routers[old.get_sender(arc).index()]?));
             let old_arcs = old.get_incoming_arcs(old_router).iter().filter_map(get_sender);
             let pairs = old_arcs.merge_join_by(new_arcs, |(_, sender), (_, arc)| sender.cmp(&new.get_sender(**arc)));
             for ((old_arc, _), (slot, &arc)) in pairs.filter_map(|pair| pair.both()) {
@@ -137,10 +137,10 @@ impl Maps {
         }
         let is_regular = |router: RouterId| {
             let mut old_slots = (FIRST_ARC_SLOT..).zip(old.get_incoming_arcs(router));
-            routers[router as usize].is_some()
+            routers[router.index()].is_some()
                 && old_slots.all(|(slot, &arc)| slots[arc.index()] == slot && slot <= 0xff)
         };
-        let single_runs = routers.iter().enumerate().filter_map(|(old, &new)| Some((old..old + 1, new? as usize)));
+        let single_runs = routers.iter().enumerate().filter_map(|(old, &new)| Some((old..old + 1, new?.index())));
         let runs =
             single_runs.coalesce(|left, right| match (left.0.end, left.1 + left.0.len()) == (right.0.start, right.1) {
                 true => Ok((left.0.start..right.0.end, left.1)),

@@ -70,7 +70,7 @@ pub fn import_announcements(
             count,
         );
     }
-    let regions = (0..network.router_count() as RouterId).map(|router| network.get_router_attribute(router, "region"));
+    let regions = network.list_routers().map(|router| network.get_router_attribute(router, "region"));
     let files = NetworkFiles { destinations: format_destinations(&network, &neighbors, &rows), ..files };
     Ok(ImportedNetwork { format: Format::Announcements, files, region_count: regions.unique().count(), assumptions })
 }

@@ -27,8 +27,7 @@ pub(crate) fn check_inventories(networks: [&Network; 4]) -> Result<(), Conflict>
     for (index, file) in [routers_file, links_file, destinations_file].into_iter().enumerate() {
         check_values(file, "header", columns.map(|columns| list_row("", 0, columns[index].1, |_| Some("present"))))?;
     }
-    let names =
-        networks.map(|network| (0..network.router_count() as u32).map(|router| network.get_router_name(router)));
+    let names = networks.map(|network| network.list_routers().map(|router| network.get_router_name(router)));
     for name in names.into_iter().kmerge().dedup() {
         check_values(routers_file, name, networks.map(|network| list_router_values(network, name)))?;
         check_values(links_file, name, networks.map(|network| list_link_values(network, name)))?;

@@ -51,7 +51,7 @@ impl Network {
 
     fn set_router_crashed(&mut self, router: &str, is_crashed: bool) -> Result<(), Problem> {
         let router = self.routers.require_router(router)?;
-        self.faults.make_mut().is_router_crashed[router as usize] = is_crashed;
+        self.faults.make_mut().is_router_crashed[router.index()] = is_crashed;
         Ok(())
     }
 
@@ -132,7 +132,7 @@ impl Network {
         let faults = self.faults.make_mut();
         let mut has_effect = faults.isolates.is_empty();
         for (is_cut, ends) in faults.is_link_cut.iter_mut().zip(self.graph.receivers.chunks(2)) {
-            if !*is_cut && is_inside[ends[0] as usize] != is_inside[ends[1] as usize] {
+            if !*is_cut && is_inside[ends[0].index()] != is_inside[ends[1].index()] {
                 (*is_cut, has_effect) = (true, true);
             }
         }

@@ -30,7 +30,7 @@ impl Bindings {
     /// Returns the value of a router attribute.
     #[inline]
     pub fn get_router_value(&self, attribute: AttributeId, router: RouterId) -> Value {
-        self.values[attribute][router as usize]
+        self.values[attribute][router.index()]
     }
 
     /// Returns the value of an origin attribute. It is a placeholder if no origination has `profile` any longer.

@@ -189,7 +189,8 @@ fn validate_spellings(
         return Ok(());
     }
     let listed: BTreeSet<_> = values.iter().map(|value| normalize_unicode(value)).collect();
-    let routers = (0..).zip(network.match_routers(column, values)?).filter(|&(_, is_selected)| is_selected);
+    let routers =
+        network.list_routers().zip(network.match_routers(column, values)?).filter(|&(_, is_selected)| is_selected);
     let mut cells = routers.filter_map(|(router, _)| network.get_router_attribute(router, column));
     match cells.find(|cell| !listed.contains(&normalize_unicode(cell))) {
         Some(value) => Err(Problem::AmbiguousSpelling { column: column.to_owned(), value: value.to_owned() }),

@@ -1,6 +1,6 @@
 //! The events in force: the difference between a network's state and its files.
 
-use crate::{ArcId, DestinationId, Event, Network, Origination, RouterId};
+use crate::{ArcId, DestinationId, Event, Network, Origination};
 use metaroute_policy::Program;
 
 impl Network {
@@ -66,7 +66,7 @@ impl Network {
         if self.faults.is_edited() || self.arcs.is_edited() {
             self.list_links().for_each(|link| self.push_link_events(link.forward_arc(), &mut events));
         }
-        let crashed = (0..self.router_count() as RouterId).filter(|&router| !self.is_router_live(router));
+        let crashed = self.list_routers().filter(|&router| !self.is_router_live(router));
         events.extend(crashed.map(|router| Event::RouterCrash { router: self.get_router_name(router).to_owned() }));
         if self.origins.is_edited() {
             for destination in self.list_destinations() {

@@ -36,7 +36,7 @@ impl BoundColumns<'_> {
             *ids.entry(value).or_insert(count)
         };
         let as_ids = self.find_column(Scope::Router, &hierarchy.as_column).iter().map(number_as).collect_vec();
-        let get_ends = |arc| [network.get_receiver(arc), network.get_sender(arc)].map(|router| as_ids[router as usize]);
+        let get_ends = |arc| [network.get_receiver(arc), network.get_sender(arc)].map(|router| as_ids[router.index()]);
         let find_relation = |&value: &Value| Relation::from_name(&self.program.symbols[value as usize]);
         let relations = self.find_column(Scope::Link, "relation").iter().map(find_relation).collect_vec();
         // The arcs over which each AS learns from a customer.
@@ -87,7 +87,7 @@ impl BoundColumns<'_> {
         };
         let Some(relation) = column.relation else {
             let find_outside = |(router, profile): (RouterId, ProfileId)| {
-                let value = read_outside(if column.scope == Scope::Router { router } else { profile })?;
+                let value = read_outside(if column.scope == Scope::Router { router.0 } else { profile })?;
                 Some(refuse(value, format!("an origination at {:?}", network.get_router_name(router))))
             };
             let sets = network.list_destinations().unique_by(|&destination| network.get_origin_set(destination));
@@ -99,8 +99,8 @@ impl BoundColumns<'_> {
         for arc in relations.iter().positions(|&own| own == Some(relation)).map(ArcId::from_index) {
             let index = match column.scope {
                 Scope::Link => arc.0,
-                _ if column.is_of_neighbor => network.get_sender(arc),
-                _ => network.get_receiver(arc),
+                _ if column.is_of_neighbor => network.get_sender(arc).0,
+                _ => network.get_receiver(arc).0,
             };
             if let Some(value) = read_outside(index) {
                 let [router, neighbor] = self.describe_link(arc);

@@ -67,8 +67,11 @@ pub use schema::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SRLG
 pub use tables::{InventoryRow, Table};
 pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
 
-/// The index of a router in the byte order of names, so that comparing ids is the tie-break.
-pub type RouterId = u32;
+define_id! {
+    /// The index of a router in the byte order of names, so that comparing ids is the tie-break.
+    RouterId
+}
+
 /// The index of a prefix: those of `destinations.csv` in ascending order, then those that events added.
 pub type DestinationId = u32;
 /// Identifies a distinct tuple of attribute cells.

@@ -33,8 +33,9 @@ pub(crate) struct Graph {
 impl Graph {
     fn new(routers: &Routers, receivers: Vec<RouterId>) -> Self {
         let names = &routers.names;
-        let hash_arc =
-            |arc: ArcId| hash_next_hop(names.get(receivers[arc.index()]), names.get(receivers[arc.reverse().index()]));
+        let hash_arc = |arc: ArcId| {
+            hash_next_hop(names.get(receivers[arc.index()].0), names.get(receivers[arc.reverse().index()].0))
+        };
         let (arc_hashes, (origin_hashes, (sorted_arcs, offsets))) = rayon::join(
             || (0..receivers.len()).into_par_iter().with_min_len(1024).map(ArcId::from_index).map(hash_arc).collect(),
             || (names.iter().map(|name| hash_next_hop(name, name)).collect(), sort_arcs(names.len(), &receivers)),
@@ -44,19 +45,19 @@ impl Graph {
 
     #[inline]
     pub(crate) fn get_incoming_arcs(&self, router: RouterId) -> &[ArcId] {
-        &self.sorted_arcs[self.offsets[router as usize] as usize..self.offsets[router as usize + 1] as usize]
+        &self.sorted_arcs[self.offsets[router.index()] as usize..self.offsets[router.index() + 1] as usize]
     }
 }
 
 /// Returns the fields `sorted_arcs` and `offsets` of [`Graph`].
 fn sort_arcs(router_count: usize, receivers: &[RouterId]) -> (Vec<ArcId>, Vec<u32>) {
     let mut offsets = vec![0; router_count + 1];
-    receivers.iter().for_each(|&receiver| offsets[receiver as usize] += 1);
+    receivers.iter().for_each(|&receiver| offsets[receiver.index()] += 1);
     (1..=router_count).for_each(|router| offsets[router] += offsets[router - 1]);
     let mut arcs = vec![ArcId(0); receivers.len()];
     for (arc, &receiver) in (0..).map(ArcId).zip(receivers) {
-        offsets[receiver as usize] -= 1;
-        arcs[offsets[receiver as usize] as usize] = arc;
+        offsets[receiver.index()] -= 1;
+        arcs[offsets[receiver.index()] as usize] = arc;
     }
     for (&start, &end) in offsets.iter().tuple_windows() {
         arcs[start as usize..end as usize].sort_unstable_by_key(|&arc: &ArcId| (receivers[arc.reverse().index()], arc));

@@ -100,7 +100,7 @@ pub(crate) fn parse_destinations(text: &str, routers: &Routers) -> Result<(Prefi
     if origins.sets.iter().any(|set| find_repeated_router(set).is_some()) {
         for (destination, &prefix) in (0..).zip(&prefixes) {
             if let Some(router) = find_repeated_router(origins.get_originations(destination)) {
-                check_single_row(&file, prefix, routers.names.get_text(router))?;
+                check_single_row(&file, prefix, routers.names.get_text(router.0))?;
             }
         }
     }

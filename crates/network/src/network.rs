@@ -39,10 +39,16 @@ impl Network {
         self.routers.names.len()
     }
 
+    /// Lists all routers, live or not, in ascending order.
+    #[inline]
+    pub fn list_routers(&self) -> impl DoubleEndedIterator<Item = RouterId> + ExactSizeIterator + Clone + use<> {
+        RouterId::list_first(self.router_count())
+    }
+
     /// Returns the name of `router`.
     #[inline]
     pub fn get_router_name(&self, router: RouterId) -> &str {
-        self.routers.names.get_text(router)
+        self.routers.names.get_text(router.0)
     }
 
     /// Finds a router by its case-sensitive name.
@@ -53,18 +59,18 @@ impl Network {
     /// Returns false between `router-crash` and `router-restart`.
     #[inline]
     pub fn is_router_live(&self, router: RouterId) -> bool {
-        !self.faults.is_router_crashed[router as usize]
+        !self.faults.is_router_crashed[router.index()]
     }
 
     /// Returns a cell of `routers.csv`, such as `region`; `None` if it is empty or there is no such column.
     pub fn get_router_attribute(&self, router: RouterId, column: &str) -> Option<&str> {
-        self.routers.attributes.find_text(self.routers.profiles[router as usize], column)
+        self.routers.attributes.find_text(self.routers.profiles[router.index()], column)
     }
 
     /// Returns `h("router router")`, the digest factor of a route that `router` originates.
     #[inline]
     pub fn get_origin_hash(&self, router: RouterId) -> u64 {
-        self.graph.origin_hashes[router as usize]
+        self.graph.origin_hashes[router.index()]
     }
 }
 

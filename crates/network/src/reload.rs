@@ -5,7 +5,7 @@ use crate::files::{parse_destination_file, parse_routers};
 use crate::interner::Interner;
 use crate::overlay::Overlay;
 use crate::routers::Routers;
-use crate::{Network, NetworkError, NetworkFiles};
+use crate::{Network, NetworkError, NetworkFiles, RouterId};
 use metaroute_policy::SourceText;
 use std::sync::{Mutex, PoisonError};
 
@@ -41,7 +41,7 @@ fn renumber_origins(old: &Network, routers: &Routers) -> Option<Overlay<OriginTa
         return Some(old.origins.clone());
     }
     let new_ids = old.routers.names.translate_ids(&routers.names);
-    let renumber_row = |row: &Origination| Some(Origination { router: new_ids[row.router as usize]?, ..*row });
+    let renumber_row = |row: &Origination| Some(Origination { router: RouterId(new_ids[row.router.index()]?), ..*row });
     // Ids follow the order of names, so each set stays sorted and distinct.
     let mut sets = Interner::default();
     for set in old.origins.sets.iter() {

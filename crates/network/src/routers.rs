@@ -52,7 +52,7 @@ impl Routers {
     /// Tries the exact spelling first, because the names of a stored network may not be normalized.
     #[inline]
     pub(crate) fn find_router(&self, name: &str) -> Option<RouterId> {
-        self.names.find(name.as_bytes()).or_else(|| self.names.find(normalize_unicode(name).as_bytes()))
+        self.names.find(name.as_bytes()).or_else(|| self.names.find(normalize_unicode(name).as_bytes())).map(RouterId)
     }
 
     #[inline]
@@ -62,11 +62,11 @@ impl Routers {
 
     /// Refuses the row of totals that a spreadsheet has below its table.
     pub(crate) fn check_total_row(&self, has_links: impl Fn(RouterId) -> bool) -> Result<(), NetworkError> {
-        for router in (0..self.names.len() as RouterId).filter(|&router| !has_links(router)) {
-            let name = self.names.get_text(router);
+        for router in RouterId::list_first(self.names.len()).filter(|&router| !has_links(router)) {
+            let name = self.names.get_text(router.0);
             if is_total_label(name) {
                 let problem = Problem::TotalRow(name.to_owned());
-                return Err(self.attributes.locate_in_profile(problem, self.profiles[router as usize]));
+                return Err(self.attributes.locate_in_profile(problem, self.profiles[router.index()]));
             }
         }
         Ok(())

@@ -49,9 +49,9 @@ impl Network {
         let mut row_counts = vec![0; self.router_count()];
         let destinations = self.list_destinations().take_while(|_| !sessions.is_empty());
         for origination in destinations.flat_map(|destination| self.get_originations(destination)) {
-            row_counts[origination.router as usize] += 1;
+            row_counts[origination.router.index()] += 1;
         }
-        sessions.retain(|session| row_counts[self.get_sender(session.arc) as usize] > session.limit);
+        sessions.retain(|session| row_counts[self.get_sender(session.arc).index()] > session.limit);
         Ok(sessions)
     }
 

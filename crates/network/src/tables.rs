@@ -118,8 +118,8 @@ impl Network {
         let routers = self.routers.names.translate_ids(&other.routers.names);
         let has_same_router = compare_profiles(&self.routers.attributes, &other.routers.attributes);
         let is_router_changed = |router: RouterId| {
-            let profile = self.routers.profiles[router as usize];
-            routers[router as usize].is_none_or(|id| !has_same_router(profile, other.routers.profiles[id as usize]))
+            let profile = self.routers.profiles[router.index()];
+            routers[router.index()].is_none_or(|id| !has_same_router(profile, other.routers.profiles[id as usize]))
         };
         let has_same_arc = compare_profiles(&self.arcs.attributes, &other.arcs.attributes);
         let is_same_link = |(&own, &others): (&ArcId, &ArcId)| {
@@ -130,8 +130,9 @@ impl Network {
         };
         let is_link_changed = |arc: ArcId| {
             let (receiver, sender) = (self.get_receiver(arc), self.get_sender(arc));
-            routers[receiver as usize].zip(routers[sender as usize]).is_none_or(|ends| {
-                let (own, others) = (self.find_arcs(receiver, sender), other.find_arcs(ends.0, ends.1));
+            routers[receiver.index()].zip(routers[sender.index()]).is_none_or(|ends| {
+                let (own, others) =
+                    (self.find_arcs(receiver, sender), other.find_arcs(RouterId(ends.0), RouterId(ends.1)));
                 own.len() != others.len() || !own.iter().zip(others).all(is_same_link)
             })
         };
@@ -143,7 +144,7 @@ impl Network {
         let routers = self.routers.names.translate_ids(&other.routers.names);
         let has_same_origin = compare_profiles(&self.origins.attributes, &other.origins.attributes);
         let is_same = move |(own, others): (&Origination, &Origination)| {
-            routers[own.router as usize] == Some(others.router) && has_same_origin(own.profile, others.profile)
+            routers[own.router.index()] == Some(others.router.0) && has_same_origin(own.profile, others.profile)
         };
         // For each origin set, one of `other` that is known to be equal.
         let mut equal_sets = vec![None; self.origin_set_count()];
@@ -175,9 +176,11 @@ impl Network {
     ) -> [Table<'_>; 3] {
         let (routers, arcs, origins) = (&self.routers.attributes, &self.arcs.attributes, &self.origins.attributes);
         let router_rows =
-            (0..).zip(&self.routers.profiles).filter(|&(router, _)| has_router(router)).map(|(router, &profile)| {
-                InventoryRow::new(self.get_router_name(router).to_owned(), list_cells(routers, profile).skip(1))
-            });
+            self.list_routers().zip(&self.routers.profiles).filter(|&(router, _)| has_router(router)).map(
+                |(router, &profile)| {
+                    InventoryRow::new(self.get_router_name(router).to_owned(), list_cells(routers, profile).skip(1))
+                },
+            );
         let links = (0..).step_by(2).map(ArcId).zip(self.arcs.profiles.iter().tuples());
         let link_rows = links.filter(|&(arc, _)| has_link(arc)).map(|(arc, (&forward, &reverse))| {
             let key =

@@ -10,7 +10,7 @@ pub(crate) fn audit_routes(rules: &Rules, routes: &[RouteEntry]) -> Findings {
     let network = rules.network;
     let get_hash =
         |route: &Route| route.get_arc().map_or(network.get_origin_hash(route.router), |arc| network.get_arc_hash(arc));
-    let routers = 0..routes.len() as RouterId;
+    let routers = RouterId::list_first(routes.len());
     Findings {
         routed_count: routes.iter().flatten().count() as u64,
         hash_sum: routes.iter().flatten().map(|route| get_hash(route)).fold(0, u64::wrapping_add),
@@ -20,8 +20,8 @@ pub(crate) fn audit_routes(rules: &Rules, routes: &[RouteEntry]) -> Findings {
 
 /// Next hops can form a loop only if some path has one, or differs from the extension of the next hop's path.
 fn find_violation(rules: &Rules, routes: &[RouteEntry], router: RouterId) -> Option<ViolationKind> {
-    let get_neighbor_route = |arc| &routes[rules.network.get_sender(arc) as usize];
-    let route = routes[router as usize].as_deref();
+    let get_neighbor_route = |arc| &routes[rules.network.get_sender(arc).index()];
+    let route = routes[router.index()].as_deref();
     let is_extension = |arc| rules.extend_route(arc, get_neighbor_route(arc)).as_ref() == route;
     if route.is_some_and(Route::has_loop) {
         Some(ViolationKind::ForwardingLoop)
@@ -60,10 +60,13 @@ mod tests {
         };
         let create_detour = || rules.extend_route(ArcId(4), &stable[1]);
         let mut wrong_weight = rules.extend_route(ArcId(2), &stable[0]).unwrap();
-        wrong_weight.weight = rules.originate_route(0).unwrap().weight.clone();
-        assert_eq!(audit_with(2, None), (2, NotBest));
-        assert_eq!(audit_with(2, create_detour()), (2, NotBest));
-        assert_eq!(audit_with(2, Some(wrong_weight)), (2, WrongExtension));
-        assert_eq!(audit_with(0, rules.extend_route(ArcId(3), &create_detour().map(Rc::new))), (0, ForwardingLoop));
+        wrong_weight.weight = rules.originate_route(RouterId(0)).unwrap().weight.clone();
+        assert_eq!(audit_with(2, None), (RouterId(2), NotBest));
+        assert_eq!(audit_with(2, create_detour()), (RouterId(2), NotBest));
+        assert_eq!(audit_with(2, Some(wrong_weight)), (RouterId(2), WrongExtension));
+        assert_eq!(
+            audit_with(0, rules.extend_route(ArcId(3), &create_detour().map(Rc::new))),
+            (RouterId(0), ForwardingLoop)
+        );
     }
 }

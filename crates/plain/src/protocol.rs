@@ -64,7 +64,7 @@ impl<'a> Protocol<'a> {
                 protocol.queue_update(arc);
             }
         }
-        (0..network.router_count() as RouterId).for_each(|router| protocol.reselect_route(router));
+        network.list_routers().for_each(|router| protocol.reselect_route(router));
         protocol
     }
 
@@ -106,7 +106,7 @@ impl<'a> Protocol<'a> {
             for inbox in arcs.chunk_by(|&left, &right| network.get_receiver(left) == network.get_receiver(right)) {
                 let router = network.get_receiver(inbox[0]);
                 self.handle_updates(router, inbox);
-                observe(router, &self.routes[router as usize]);
+                observe(router, &self.routes[router.index()]);
             }
         }
     }
@@ -119,12 +119,12 @@ impl<'a> Protocol<'a> {
 
     fn deliver_update(&mut self, arc: ArcId) {
         self.is_queued[arc.index()] = false;
-        self.received[arc.index()] = self.routes[self.rules.network.get_sender(arc) as usize].clone();
+        self.received[arc.index()] = self.routes[self.rules.network.get_sender(arc).index()].clone();
     }
 
     /// The offers on the other arcs matter only if the next hop's offer has become worse.
     fn handle_updates(&mut self, router: RouterId, arcs: &[ArcId]) {
-        let selected = self.routes[router as usize].as_deref();
+        let selected = self.routes[router.index()].as_deref();
         let offers = arcs.iter().filter_map(|&arc| self.rules.extend_route(arc, &self.received[arc.index()]));
         match self.rules.find_best_route(selected, offers) {
             Some(route) if Some(&route) != selected => self.install_route(router, Some(route)),
@@ -137,13 +137,13 @@ impl<'a> Protocol<'a> {
 
     fn reselect_route(&mut self, router: RouterId) {
         let route = self.rules.select_route(router, |arc| &self.received[arc.index()]);
-        if route.as_ref() != self.routes[router as usize].as_deref() {
+        if route.as_ref() != self.routes[router.index()].as_deref() {
             self.install_route(router, route);
         }
     }
 
     fn install_route(&mut self, router: RouterId, route: Option<Route>) {
-        self.routes[router as usize] = route.map(Rc::new);
+        self.routes[router.index()] = route.map(Rc::new);
         self.route_change_count += 1;
         self.rules.network.get_incoming_arcs(router).iter().for_each(|arc| self.queue_update(arc.reverse()));
     }

@@ -97,14 +97,14 @@ impl<'a> Rules<'a> {
     /// Rebuilds the weights and paths of a stable state from the selection of each router.
     pub(crate) fn restore_routes(&self, selections: &[Selection]) -> Vec<RouteEntry> {
         let mut routes = vec![None; selections.len()];
-        let origins = (0..).zip(selections).filter(|&(_, &selection)| selection == Selection::Originated);
+        let origins = (0..).map(RouterId).zip(selections).filter(|&(_, &selection)| selection == Selection::Originated);
         let mut stack: Vec<_> = origins.filter_map(|(router, _)| self.originate_route(router)).collect();
         while let Some(route) = stack.pop() {
             let router = route.router;
-            routes[router as usize] = Some(Rc::new(route));
+            routes[router.index()] = Some(Rc::new(route));
             for arc in self.network.get_incoming_arcs(router).iter().map(|arc| arc.reverse()) {
-                if selections[self.network.get_receiver(arc) as usize] == Selection::Learned(arc) {
-                    stack.extend(self.extend_route(arc, &routes[router as usize]));
+                if selections[self.network.get_receiver(arc).index()] == Selection::Learned(arc) {
+                    stack.extend(self.extend_route(arc, &routes[router.index()]));
                 }
             }
         }

@@ -82,7 +82,7 @@ impl Simulation {
 
     /// Returns the selection of `router`, which is prohibited if `destination` has not converged.
     pub fn get_selection(&self, router: RouterId, destination: DestinationId) -> Selection {
-        self.find_table(destination).map_or(Selection::Prohibited, |table| table.selections[router as usize])
+        self.find_table(destination).map_or(Selection::Prohibited, |table| table.selections[router.index()])
     }
 
     /// Returns whether every router has the same selection for all of `destinations`.
@@ -122,8 +122,7 @@ impl<'a> Phase<'a> {
             .inspect(|_| self.progress.add_done(1))
             .collect();
 
-        let live_count =
-            (0..network.router_count() as RouterId).filter(|&router| network.is_router_live(router)).count();
+        let live_count = network.list_routers().filter(|&router| network.is_router_live(router)).count();
         let (mut tables, mut totals, mut dispute_wheel) =
             (vec![None; network.destination_count()], Totals::default(), None);
         for (destinations, result) in classes.iter().zip(results) {
@@ -195,7 +194,7 @@ fn has_same_routers_and_links(old_model: &Model, new_model: &Model) -> bool {
     let attributes = new_model.policy().program.attributes.iter().filter(|attribute| attribute.scope == Scope::Link);
     let mut columns = attributes.filter_map(|attribute| attribute.get_column());
     let list_arcs = || new.list_arcs();
-    (0..new.router_count() as RouterId).all(|router| old.is_router_live(router) == new.is_router_live(router))
+    new.list_routers().all(|router| old.is_router_live(router) == new.is_router_live(router))
         && list_arcs().all(|arc| old.is_arc_up(arc) == new.is_arc_up(arc))
         && columns.all(|column| {
             list_arcs().all(|arc| old.get_link_attribute(arc, column) == new.get_link_attribute(arc, column))

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use metaroute_network::Network;
+use metaroute_network::{Network, RouterId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, Outage, Placement, Roster, ShardId};
@@ -47,13 +47,13 @@ impl Connectivity {
 
     /// Lists what `network` has up and these shards lack.
     pub fn describe_outage(&self, network: &Network, placement: &Placement, roster: &Roster) -> Outage {
-        let get_owner = |router: u32| placement.owners[router as usize];
+        let get_owner = |router: RouterId| placement.owners[router.index()];
         let get_name = |router| network.get_router_name(router).to_owned();
         let is_hosted = |router| self.members.contains(&get_owner(router));
-        let is_cut = |&[router, neighbor]: &[u32; 2]| {
+        let is_cut = |&[router, neighbor]: &[RouterId; 2]| {
             is_hosted(router) && is_hosted(neighbor) && !self.is_connected(get_owner(router), get_owner(neighbor))
         };
-        let routers = (0..network.router_count() as u32).filter(|&router| network.is_router_live(router));
+        let routers = network.list_routers().filter(|&router| network.is_router_live(router));
         let arcs = network.list_forward_arcs().filter(|&arc| network.is_arc_up(arc));
         let links = arcs.map(|arc| [network.get_receiver(arc), network.get_sender(arc)]);
         let missing_shards = placement.members.keys().filter(|shard| !self.members.contains(shard));

@@ -22,9 +22,9 @@ pub(crate) fn partition_graph(topology: &Topology, part_count: usize) -> Option<
         return None;
     }
     let mut degrees = vec![0; router_count];
-    topology.links.iter().flat_map(|link| link.routers).for_each(|router| degrees[router as usize] += 1);
+    topology.links.iter().flat_map(|link| link.routers).for_each(|router| degrees[router.index()] += 1);
     let arcs = topology.links.iter().flat_map(|link| {
-        let ends = link.routers.map(|router| router as usize);
+        let ends = link.routers.map(|router| router.index());
         // A router advertises once to each worker, however many of its neighbors are there.
         let estimate_cost = |end: usize| link.offered_percents[end] * part_count / (part_count + degrees[ends[end]]);
         let weight = 1 + estimate_cost(0) + estimate_cost(1);
@@ -41,7 +41,7 @@ pub(crate) fn partition_graph(topology: &Topology, part_count: usize) -> Option<
 fn find_areas(topology: &Topology, max_size: usize) -> Vec<usize> {
     let mut neighbors = vec![Vec::new(); topology.regions.len()];
     for link in topology.links.iter().filter(|link| link.offered_percents == [100; 2]) {
-        let [left, right] = link.routers.map(|router| router as usize);
+        let [left, right] = link.routers.map(|router| router.index());
         if topology.regions[left] == topology.regions[right] {
             neighbors[left].push(right);
             neighbors[right].push(left);

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
 
-use metaroute_network::{ArcId, Network};
+use metaroute_network::{ArcId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
 use crate::ShardId;
@@ -32,7 +32,7 @@ pub struct Topology {
 /// A link of a [`Topology`].
 #[derive(Clone, Copy, Debug)]
 pub struct TopologyLink {
-    pub routers: [u32; 2],
+    pub routers: [RouterId; 2],
     /// An estimate of the share of its routes that each router offers to the other.
     pub offered_percents: [usize; 2],
 }
@@ -40,7 +40,7 @@ pub struct TopologyLink {
 impl From<&Network> for Topology {
     fn from(network: &Network) -> Self {
         let mut indexes = BTreeMap::new();
-        let regions = (0..network.router_count() as u32).map(|router| {
+        let regions = network.list_routers().map(|router| {
             let region_count = indexes.len();
             *indexes.entry(network.get_router_attribute(router, "region")).or_insert(region_count)
         });
@@ -88,7 +88,7 @@ impl Placement {
     pub fn compute(
         topology: &Topology,
         candidates: &BTreeSet<ShardId>,
-        get_previous_owner: impl Fn(u32) -> Option<ShardId>,
+        get_previous_owner: impl Fn(RouterId) -> Option<ShardId>,
     ) -> Self {
         Self::compute_with_recipients(topology, candidates, |_| true, get_previous_owner)
     }
@@ -98,16 +98,17 @@ impl Placement {
         topology: &Topology,
         candidates: &BTreeSet<ShardId>,
         is_recipient: impl Fn(ShardId) -> bool,
-        get_previous_owner: impl Fn(u32) -> Option<ShardId>,
+        get_previous_owner: impl Fn(RouterId) -> Option<ShardId>,
     ) -> Self {
         let has_recipient = candidates.iter().copied().any(&is_recipient);
         let is_recipient = |&worker: &ShardId| !has_recipient || is_recipient(worker);
         assert!(!candidates.is_empty(), "candidates must contain at least one shard");
-        let previous_owners: Vec<_> = (0..topology.regions.len() as u32)
+        let previous_owners: Vec<_> = RouterId::list_first(topology.regions.len())
             .map(|router| get_previous_owner(router).filter(|owner| candidates.contains(owner)))
             .collect();
-        let has_evicted_owner =
-            |&router: &usize| previous_owners[router].is_none() && get_previous_owner(router as u32).is_some();
+        let has_evicted_owner = |&router: &usize| {
+            previous_owners[router].is_none() && get_previous_owner(RouterId::from_index(router)).is_some()
+        };
         let evicted_routers = Vec::from_iter((0..previous_owners.len()).filter(has_evicted_owner));
         let previous_hosts: BTreeSet<_> = previous_owners.iter().flatten().collect();
         let mut workers: Vec<_> = candidates.iter().copied().collect();
@@ -146,15 +147,15 @@ impl Placement {
         let members = owners.iter().map(|&shard| (shard, Member::default())).collect();
         let mut placement = Self { owners, members };
         for &TopologyLink { routers: [router, neighbor], .. } in &topology.links {
-            placement.connect_workers(placement.owners[router as usize], placement.owners[neighbor as usize]);
+            placement.connect_workers(placement.owners[router.index()], placement.owners[neighbor.index()]);
         }
         placement.connect_components();
         placement
     }
 
     /// Lists the routers of `shard`.
-    pub fn list_routers(&self, shard: ShardId) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.owners).filter(move |&(_, &owner)| owner == shard).map(|(router, _)| router)
+    pub fn list_routers(&self, shard: ShardId) -> impl Iterator<Item = RouterId> {
+        (0..).map(RouterId).zip(&self.owners).filter(move |&(_, &owner)| owner == shard).map(|(router, _)| router)
     }
 
     fn connect_workers(&mut self, first: ShardId, second: ShardId) {
@@ -202,8 +203,8 @@ impl<'a> Partition<'a> {
         let router_count = topology.regions.len();
         let mut neighbors = vec![Vec::new(); router_count];
         for &TopologyLink { routers: [router, neighbor], .. } in &topology.links {
-            neighbors[router as usize].push(neighbor as usize);
-            neighbors[neighbor as usize].push(router as usize);
+            neighbors[router.index()].push(neighbor.index());
+            neighbors[neighbor.index()].push(router.index());
         }
         let mut region_routers = BTreeMap::<_, Vec<_>>::new();
         for (router, &region) in topology.regions.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use metaroute_network::{GeneratorOptions, generate_network};
+use metaroute_network::{GeneratorOptions, RouterId, generate_network};
 use metaroute_protocol::{Placement, ShardId, Topology, TopologyLink};
 
 fn create_topology() -> Topology {
@@ -12,7 +12,7 @@ fn create_topology() -> Topology {
 
 fn place_routers(topology: &Topology, numbers: impl Iterator<Item = u32>, previous: &[ShardId]) -> Placement {
     let shards = numbers.map(ShardId).collect();
-    let placement = Placement::compute(topology, &shards, |router| previous.get(router as usize).copied());
+    let placement = Placement::compute(topology, &shards, |router| previous.get(router.index()).copied());
     let hosts = BTreeSet::from_iter(&placement.owners);
     assert_eq!(
         hosts.len(),
@@ -36,7 +36,7 @@ fn place_routers(topology: &Topology, numbers: impl Iterator<Item = u32>, previo
 }
 
 fn count_cut_links<T: Eq>(topology: &Topology, labels: &[T]) -> usize {
-    topology.links.iter().filter(|link| labels[link.routers[0] as usize] != labels[link.routers[1] as usize]).count()
+    topology.links.iter().filter(|link| labels[link.routers[0].index()] != labels[link.routers[1].index()]).count()
 }
 
 fn list_moves(before: &Placement, after: &Placement) -> Vec<(ShardId, ShardId)> {
@@ -97,7 +97,10 @@ fn regions_stay_whole_if_other_networks_attach_to_several() {
         topology.regions.push(customer as usize % region_count);
         let providers = [7_919, 104_729].map(|factor| customer * factor / 7 % internal_count);
         topology.links.extend(
-            providers.map(|provider| TopologyLink { routers: [provider, customer], offered_percents: [100, 3] }),
+            providers.map(|provider| TopologyLink {
+                routers: [provider, customer].map(RouterId),
+                offered_percents: [100, 3],
+            }),
         );
     }
     for worker_count in [16, 50, 72, 100] {
@@ -116,7 +119,7 @@ fn uneven_loads_move_no_router_between_the_remaining_workers() {
         let topology = Topology { regions: owners.iter().map(|&owner| owner as usize).collect(), links: Vec::new() };
         let change_workers = |before: &Placement, last_worker: u32| {
             let shards = (1..=last_worker).filter(|&worker| worker != 2).map(ShardId);
-            Placement::compute(&topology, &shards.collect(), |router| Some(before.owners[router as usize]))
+            Placement::compute(&topology, &shards.collect(), |router| Some(before.owners[router.index()]))
         };
         let before = Placement { owners: owners.into_iter().map(ShardId).collect(), ..Placement::default() };
         let evicted = change_workers(&before, worker_count);
@@ -132,7 +135,7 @@ fn routers_of_an_evicted_worker_move_only_to_recipients() {
     for (worker_count, recipient) in [(4, ShardId(3)), (34, ShardId(3)), (34, ShardId(34))] {
         let before = place_routers(&topology, 1..=worker_count, &[]);
         let shards = (2..=worker_count).map(ShardId).collect();
-        let get_owner = |router| Some(before.owners[router as usize]);
+        let get_owner = |router: RouterId| Some(before.owners[router.index()]);
         let after = Placement::compute_with_recipients(&topology, &shards, |worker| worker == recipient, get_owner);
         assert_eq!(BTreeSet::from_iter(list_moves(&before, &after)), [(ShardId(1), recipient)].into());
         let expected = Placement::compute(&topology, &shards, get_owner);

@@ -97,7 +97,7 @@ impl<'a> RouterIndex<'a> {
         let RouterTable { network, types } = self.table;
         let routers = self.columns.entry(column).or_insert_with(|| {
             let mut routers = HashMap::<_, SmallVec<_>>::default();
-            for router in 0..network.router_count() as RouterId {
+            for router in network.list_routers() {
                 if let Some(cell) = network.get_router_attribute(router, column) {
                     routers.entry(types.normalize_value(column, cell)).or_default().push(router);
                 }
@@ -107,7 +107,7 @@ impl<'a> RouterIndex<'a> {
         let (mut has_value, mut unknown_values) = (vec![false; network.router_count()], Vec::new());
         for value in values.iter().unique() {
             match routers.get(&*types.normalize_value(column, value)) {
-                Some(routers) => routers.iter().for_each(|&router| has_value[router as usize] = true),
+                Some(routers) => routers.iter().for_each(|&router| has_value[router.index()] = true),
                 None => unknown_values.push(value),
             }
         }
@@ -126,9 +126,9 @@ impl<'a> RouterIndex<'a> {
             let was_selected = select_routers(selector, base).0;
             let lists_names =
                 selector.0.iter().any(|condition| condition.column == NAME_COLUMN && !condition.is_negated);
-            for (router, is_selected) in (0..).zip(&mut is_selected) {
+            for (router, is_selected) in (0..).map(RouterId).zip(&mut is_selected) {
                 let old_router = base.network.find_router(self.table.network.get_router_name(router));
-                match (rule, old_router.map(|id| was_selected[id as usize])) {
+                match (rule, old_router.map(|id| was_selected[id.index()])) {
                     (VersionRule::Either, Some(was_selected)) => *is_selected |= was_selected,
                     (VersionRule::Both, was_selected) => *is_selected &= was_selected.unwrap_or(lists_names),
                     (VersionRule::Base, Some(was_selected)) => *is_selected = was_selected,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use metaroute_network::{Event, Network};
+use metaroute_network::{Event, Network, RouterId};
 use metaroute_policy::{Policy, compile};
 use metaroute_protocol::*;
 use metaroute_testing::Oracle;
@@ -34,10 +34,10 @@ impl Intent {
             self.solve_component(&connectivity.members, |worker, peer| connectivity.is_connected(worker, peer));
         oracle.assert_totals(&report.audit.to_totals());
         let Query::Routes(lookups, _) = query else { return };
-        let is_hosted = |router| connectivity.members.contains(&self.placement.owners[router as usize]);
-        let is_live = |&router: &u32| network.is_router_live(router) && is_hosted(router);
+        let is_hosted = |router: RouterId| connectivity.members.contains(&self.placement.owners[router.index()]);
+        let is_live = |&router: &RouterId| network.is_router_live(router) && is_hosted(router);
         let rows: Vec<_> = report.list_routes(network, lookups).collect();
-        assert_eq!(rows.len(), lookups.len() * (0..network.router_count() as u32).filter(is_live).count());
+        assert_eq!(rows.len(), lookups.len() * network.list_routers().filter(is_live).count());
         for row in rows {
             let router = network.find_router(&row.router).unwrap();
             let arcs = oracle.get_path(router, network.find_destination(&row.prefix).unwrap());
@@ -58,12 +58,12 @@ impl Intent {
         is_connected: impl Fn(ShardId, ShardId) -> bool,
     ) -> Oracle {
         let (mut network, owners) = (self.network.clone(), &self.placement.owners);
-        for (router, _) in (0..).zip(owners).filter(|(_, owner)| !members.contains(owner)) {
+        for (router, _) in (0..).map(RouterId).zip(owners).filter(|(_, owner)| !members.contains(owner)) {
             network.apply(&Event::RouterCrash { router: network.get_router_name(router).to_owned() }).unwrap();
         }
         Oracle::solve_subgraph(&self.policy.program, &network, |arc| {
             let [receiver, sender] =
-                [network.get_receiver(arc), network.get_sender(arc)].map(|router| owners[router as usize]);
+                [network.get_receiver(arc), network.get_sender(arc)].map(|router| owners[router.index()]);
             receiver == sender || is_connected(receiver, sender)
         })
     }

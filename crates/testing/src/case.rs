@@ -84,5 +84,5 @@ impl Drop for RandomCase {
 
 /// Every router, live or not, with every destination.
 pub fn list_pairs(network: &Network) -> impl Iterator<Item = (RouterId, DestinationId)> + use<> {
-    itertools::iproduct!(0..network.router_count() as RouterId, network.list_destinations())
+    itertools::iproduct!(network.list_routers(), network.list_destinations())
 }

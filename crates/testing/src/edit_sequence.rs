@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_network::{Event, Network, NetworkFiles};
+use metaroute_network::{Event, Network, NetworkFiles, RouterId};
 use metaroute_policy::{Policy, Sources, compile};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -234,7 +234,7 @@ impl EditSequence {
     }
 
     fn choose_router(&mut self) -> String {
-        self.network.get_router_name(self.rng.random_range(0..self.network.router_count() as u32)).to_owned()
+        self.network.get_router_name(RouterId(self.rng.random_range(0..self.network.router_count() as u32))).to_owned()
     }
 
     fn choose_prefix(&mut self) -> String {
@@ -249,8 +249,8 @@ pub(crate) fn edit_rows(
     files: &NetworkFiles,
     router_count: usize,
 ) -> Option<NetworkFiles> {
-    let [router, neighbor] =
-        [(); 2].map(|()| network.get_router_name(rng.random_range(0..network.router_count() as u32)).to_owned());
+    let [router, neighbor] = [(); 2]
+        .map(|()| network.get_router_name(RouterId(rng.random_range(0..network.router_count() as u32))).to_owned());
     let new_router = format!("n{}", rng.random_range(0..2 * router_count));
     let prefix = if rng.random() {
         network.prefixes().choose(rng)?.to_string()

@@ -22,7 +22,7 @@ pub fn generate_event(rng: &mut TestRng, schema: &Schema, network: &Network) -> 
 fn try_generate_event(rng: &mut TestRng, schema: &Schema, network: &Network) -> Option<Event> {
     let get_name = |router| network.get_router_name(router).to_owned();
     let get_ends = |arc| (get_name(network.get_receiver(arc)), get_name(network.get_sender(arc)));
-    let (routers, arcs) = (0..network.router_count() as u32, network.list_arcs());
+    let (routers, arcs) = (network.list_routers(), network.list_arcs());
     let destination = network.list_destinations().choose(rng);
     Some(match rng.random_range(0..16) {
         0..=2 => {

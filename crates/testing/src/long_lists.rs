@@ -94,9 +94,7 @@ impl LongLists {
     /// One of the lists has `max_length` items, and the others a tenth as many.
     pub fn new(rng: &mut impl Rng, network: &Network, max_length: usize) -> Self {
         let mut policy = Self {
-            routers: (0..network.router_count() as u32)
-                .map(|router| network.get_router_name(router).to_owned())
-                .collect(),
+            routers: network.list_routers().map(|router| network.get_router_name(router).to_owned()).collect(),
             prefixes: network
                 .list_destinations()
                 .map(|destination| network.get_prefix(destination).to_string())

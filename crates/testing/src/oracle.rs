@@ -42,7 +42,7 @@ impl Oracle {
 
     /// `None` if `destination` is prohibited at `router`, or `router` is not live.
     pub fn get_route(&self, router: RouterId, destination: DestinationId) -> Option<&OracleRoute> {
-        self.routes[destination as usize][router as usize].as_ref()
+        self.routes[destination as usize][router.index()].as_ref()
     }
 
     /// The selection that [`Self::get_route`] stands for.
@@ -93,7 +93,8 @@ impl Oracle {
         let mut totals = Totals::default();
         for (prefix, routes) in network.prefixes().iter().zip(&self.routes) {
             let prefix_hash = hash_text(&prefix.to_string()) | 1;
-            for (router, route) in (0..).zip(routes).filter(|&(router, _)| network.is_router_live(router)) {
+            for (router, route) in (0..).map(RouterId).zip(routes).filter(|&(router, _)| network.is_router_live(router))
+            {
                 let Some(route) = route else {
                     totals.prohibited_count += 1;
                     continue;
@@ -132,12 +133,12 @@ fn solve_destination(
     }
     let mut routes = vec![None; network.router_count()];
     while let Some(Reverse((_, _, route, router))) = candidates.pop() {
-        if routes[router as usize].is_some() {
+        if routes[router.index()].is_some() {
             continue;
         }
         for arc in network.get_incoming_arcs(router).iter().map(|arc| arc.reverse()) {
             let receiver = network.get_receiver(arc);
-            if routes[receiver as usize].is_none()
+            if routes[receiver.index()].is_none()
                 && network.is_arc_up(arc)
                 && is_arc_usable(arc)
                 && let Ok(weight) =
@@ -146,7 +147,7 @@ fn solve_destination(
                 candidates.push(create_entry(receiver, OracleRoute { arc: Some(arc), weight }));
             }
         }
-        routes[router as usize] = Some(route);
+        routes[router.index()] = Some(route);
     }
     routes
 }

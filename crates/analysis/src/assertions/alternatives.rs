@@ -37,9 +37,12 @@ impl AlternativeGraph {
             let (mut stack, mut node_edges) = (vec![start], Vec::new());
             nodes[start] = edges.len();
             while let Some(sender) = stack.pop() {
-                for &arc in network.get_incoming_arcs(sender as RouterId).iter().filter(|&&arc| network.is_arc_up(arc))
+                for &arc in network
+                    .get_incoming_arcs(RouterId::from_index(sender))
+                    .iter()
+                    .filter(|&&arc| network.is_arc_up(arc))
                 {
-                    let receiver = network.get_sender(arc) as usize;
+                    let receiver = network.get_sender(arc).index();
                     let transit_triggers =
                         [is_inside[receiver] & !is_inside[sender], is_inside[sender] & !is_inside[receiver]];
                     let triggers = [transit_triggers, valley_triggers[arc.reverse().index()]];
@@ -76,7 +79,7 @@ impl AlternativeGraph {
     ) {
         let (mut nodes, mut node_lanes) = (SmallVec::<[_; HUB_COUNT]>::new(), vec![0; self.edges.len()]);
         for &(router, lanes) in routers.iter() {
-            let node = self.nodes[router as usize] as usize;
+            let node = self.nodes[router.index()] as usize;
             if node_lanes[node] == 0 {
                 nodes.push(node);
             }
@@ -84,7 +87,7 @@ impl AlternativeGraph {
         }
         let undecided = Cell::new(nodes.iter().fold(0, |lanes, &node| lanes | node_lanes[node]));
         let starts = origins.filter(|(_, lanes)| lanes & undecided.get() != 0).map(|((router, is_upstream), lanes)| {
-            ((self.nodes[router as usize] as usize, 0, u64::from(is_upstream)), lanes)
+            ((self.nodes[router.index()] as usize, 0, u64::from(is_upstream)), lanes)
         });
         let starts =
             starts.coalesce(
@@ -104,7 +107,7 @@ impl AlternativeGraph {
             }
         }
         routers.retain_mut(|(router, lanes)| {
-            *lanes &= node_lanes[self.nodes[*router as usize] as usize];
+            *lanes &= node_lanes[self.nodes[router.index()] as usize];
             *lanes != 0
         });
     }

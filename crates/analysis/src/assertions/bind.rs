@@ -12,7 +12,7 @@ use crate::failures::list_missing_groups;
 use crate::forwarding::Owners;
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_network::{DEMANDS_FILE, Network, RouterId};
+use metaroute_network::{DEMANDS_FILE, Network};
 use metaroute_policy::PrefixList;
 use metaroute_selector::PrefixTree;
 use metaroute_selector::{RouterIndex, RouterSelector, RouterTable, VersionRule};
@@ -257,12 +257,12 @@ impl<'a> Binder<'a> {
     fn select_routers(&mut self, selector: &'a RouterSelector, rule: VersionRule) -> RouterSet {
         let resolved = self.router_sets.entry((selector, rule)).or_insert_with(|| {
             let (is_selected, error) = self.routers.select_in_versions(selector, self.base, rule);
-            let routers = 0..self.network.router_count() as RouterId;
+            let routers = self.network.list_routers();
             let is_member: Arc<[bool]> = routers
                 .clone()
-                .map(|router| is_selected[router as usize] && self.network.is_router_live(router))
+                .map(|router| is_selected[router.index()] && self.network.is_router_live(router))
                 .collect();
-            let members = routers.filter(|&router| is_member[router as usize]).collect();
+            let members = routers.filter(|&router| is_member[router.index()]).collect();
             ((is_member, members), error)
         });
         let resolved = resolved.clone();

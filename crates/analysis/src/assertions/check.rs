@@ -159,7 +159,7 @@ impl Check {
     #[inline]
     fn filter_routers(&self, routers: &[RouterId], is_violation: impl Fn(RouterId) -> bool) -> Vec<Violation> {
         let routers =
-            routers.iter().copied().filter(|&router| is_violation(router) && self.is_router_checked[router as usize]);
+            routers.iter().copied().filter(|&router| is_violation(router) && self.is_router_checked[router.index()]);
         routers.map(Violation::new).collect()
     }
 
@@ -178,7 +178,7 @@ impl Check {
                 self.filter_routers(candidates, |id| forest.is_delivered(id) != *is_expected)
             }
             Test::Origin(is_allowed) => self.filter_routers(candidates, |id| {
-                forest.get_endpoint(id).is_some_and(|endpoint| !is_allowed[endpoint as usize])
+                forest.get_endpoint(id).is_some_and(|endpoint| !is_allowed[endpoint.index()])
             }),
             Test::Prohibited => self.filter_routers(candidates, |id| forest.has_route(id)),
             Test::UnreachableWithoutRoute => {
@@ -296,7 +296,7 @@ impl Checks {
                     let checked = check
                         .list_candidates(routers)
                         .iter()
-                        .filter(|&&router| check.is_router_checked[router as usize]);
+                        .filter(|&&router| check.is_router_checked[router.index()]);
                     highest = checked.map(|&router| forest.get_value(router)).max().unwrap_or(0);
                 }
                 margin = margin.min(limit.checked_sub(highest));

@@ -45,8 +45,8 @@ impl CheckDifference {
         let [base, network] = pair.networks;
         let routers: FixedBitSet = (0..network.router_count())
             .filter(|&router| {
-                pair.match_router(NEW, router as RouterId)
-                    .is_none_or(|id| sets.iter().any(|[old, new]| old[id as usize] != new[router]))
+                pair.match_router(NEW, RouterId::from_index(router))
+                    .is_none_or(|id| sets.iter().any(|[old, new]| old[id.index()] != new[router]))
             })
             .collect();
         let arcs: FixedBitSet = network
@@ -65,7 +65,7 @@ impl CheckDifference {
             .collect();
         let has_other_topology = !(pair.has_same_ids && routers.is_clear() && arcs.is_clear());
         let receivers = arcs.ones().map(|arc| network.get_receiver(ArcId::from_index(arc)));
-        let candidates = routers.ones().map(|router| router as RouterId).chain(receivers).unique().collect();
+        let candidates = routers.ones().map(RouterId::from_index).chain(receivers).unique().collect();
         Some(Self { routers, arcs, candidates, has_other_topology })
     }
 }
@@ -135,7 +135,7 @@ impl Checks {
         match checks.map(|checks| &checks.items[index].test) {
             [Test::Origin(old), Test::Origin(new)] => [(OLD, old), (NEW, new)]
                 .iter()
-                .map(|&(side, is_allowed)| forests[side].get_endpoint(ids[side]).map(|id| is_allowed[id as usize]))
+                .map(|&(side, is_allowed)| forests[side].get_endpoint(ids[side]).map(|id| is_allowed[id.index()]))
                 .all_equal(),
             [Test::Avoid(old), Test::Avoid(new)] => {
                 old.measure_path(&forests[OLD], ids[OLD]).chain(new.measure_path(&forests[NEW], ids[NEW])).all_equal()

@@ -31,7 +31,7 @@ impl LaneViolations<'_> {
                         maxima.update_lanes(lanes, |lane, maximum| maximum.max(values.0[lane]));
                     }
                 }
-                let (mut violated, mut counts, mut routers) = (0, [0u32; LANE_COUNT], [RouterId::MAX; LANE_COUNT]);
+                let (mut violated, mut counts, mut routers) = (0, [0u32; LANE_COUNT], [RouterId(u32::MAX); LANE_COUNT]);
                 for &(router, lanes) in self.routers {
                     let mut worst = lanes;
                     if let Some((outcomes, index)) = self.sums {
@@ -42,7 +42,7 @@ impl LaneViolations<'_> {
                     violated |= lanes;
                     for lane in 0..LANE_COUNT {
                         counts[lane] += lanes >> lane & 1;
-                        routers[lane] = routers[lane].min(router | (worst >> lane & 1).wrapping_sub(1));
+                        routers[lane] = routers[lane].min(RouterId(router.0 | (worst >> lane & 1).wrapping_sub(1)));
                     }
                 }
                 (violated, counts, routers, maxima.0)
@@ -125,7 +125,7 @@ impl<'a> LaneChecker<'a> {
         visit: &mut dyn FnMut(usize, LaneViolations),
     ) {
         let (paths, masks) = (&mut self.paths, &self.outcomes.masks);
-        let origins = paths.roots.iter().map(|&(router, _)| (router, paths.routers[router as usize].originated));
+        let origins = paths.roots.iter().map(|&(router, _)| (router, paths.routers[router.index()].originated));
         let origins = origins.filter(|&(_, lanes)| lanes != 0).collect_vec();
         let (mut routers, mut crossing, mut crossed_set, mut candidates) = (Vec::new(), Vec::new(), None, None);
         for &index in self.unmeasured_indexes.iter().filter(|&&index| selected_lanes[index] != 0) {
@@ -142,7 +142,7 @@ impl<'a> LaneChecker<'a> {
                     check.select_lanes(&mut routers, |id| lanes & masks[id].delivered & !paths.routers[id].routed)
                 }
                 Test::Origin(is_allowed) => {
-                    let others = origins.iter().filter(|&&(router, _)| !is_allowed[router as usize]);
+                    let others = origins.iter().filter(|&&(router, _)| !is_allowed[router.index()]);
                     routers.splice(.., others.map(|&(router, originated)| (router, lanes & originated)));
                     paths.add_subtrees(&mut routers, None);
                     check.retain_lanes(&mut routers, lanes);
@@ -221,7 +221,10 @@ impl<'a> LaneChecker<'a> {
                             #[inline(always)]
                             |id| match is_sum {
                                 true => {
-                                    lanes & outcomes.get_values(measure_index, id as RouterId).find_lanes_over(limit)
+                                    lanes
+                                        & outcomes
+                                            .get_values(measure_index, RouterId::from_index(id))
+                                            .find_lanes_over(limit)
                                 }
                                 false => lanes & outcomes.masks[id].valley & self.paths.routers[id].routed,
                             },
@@ -248,7 +251,7 @@ impl Check {
     fn select_lanes(&self, routers: &mut Vec<RouterLanes>, get_lanes: impl Fn(usize) -> LaneMask) {
         routers.clear();
         for &router in &*self.routers {
-            let lanes = get_lanes(router as usize);
+            let lanes = get_lanes(router.index());
             if lanes != 0 {
                 routers.push((router, lanes));
             }
@@ -261,7 +264,7 @@ impl Check {
         for index in 0..routers.len() {
             let (router, lanes) = (routers[index].0, routers[index].1 & lanes);
             routers[count] = (router, lanes);
-            count += usize::from((lanes != 0) & self.is_router_checked[router as usize]);
+            count += usize::from((lanes != 0) & self.is_router_checked[router.index()]);
         }
         routers.truncate(count);
     }

@@ -154,7 +154,7 @@ fn decide_group(
             poll_cancellation();
             let ends = [network.get_sender(arc), network.get_receiver(arc)];
             let router = ends[usize::from(claim.direction == Direction::Receive)];
-            if !is_selected[router as usize] || routers.is_some_and(|routers| !routers.contains(&router)) {
+            if !is_selected[router.index()] || routers.is_some_and(|routers| !routers.contains(&router)) {
                 continue;
             }
             sessions.count += 1;

@@ -81,10 +81,10 @@ impl LaneOutcomes {
             targets.into_iter().zip(values).for_each(|(target, value)| *target = *target & !lanes | value & lanes);
         };
         for &(router, lanes) in &paths.roots {
-            set_masks(&mut masks[router as usize], lanes, [0; 3]);
-            for lane in iterate_lanes(lanes & paths.routers[router as usize].originated) {
+            set_masks(&mut masks[router.index()], lanes, [0; 3]);
+            for lane in iterate_lanes(lanes & paths.routers[router.index()].originated) {
                 let [delivered, upstream] = describe_origin(get_forwarding(lane).borrow(), router).map(to_mask);
-                set_masks(&mut masks[router as usize], 1 << lane, [delivered, upstream, 0]);
+                set_masks(&mut masks[router.index()], 1 << lane, [delivered, upstream, 0]);
             }
         }
         self.sums.resize(checks.measures.len(), Vec::new());
@@ -98,7 +98,7 @@ impl LaneOutcomes {
                 Measure::Valley(triggers) => {
                     let mut valley_lanes = 0;
                     for step in paths.steps() {
-                        let PathMasks { delivered, upstream, valley } = masks[step.sender as usize];
+                        let PathMasks { delivered, upstream, valley } = masks[step.sender.index()];
                         let [mut first, mut second] = triggers[step.arc.index()].map(to_mask);
                         if mixed_arcs.contains(step.arc.index()) {
                             visit_members(step, &mut |lanes, members| {
@@ -107,11 +107,7 @@ impl LaneOutcomes {
                             });
                         }
                         let valley = valley | upstream & second;
-                        set_masks(
-                            &mut masks[step.receiver as usize],
-                            step.lanes,
-                            [delivered, upstream | first, valley],
-                        );
+                        set_masks(&mut masks[step.receiver.index()], step.lanes, [delivered, upstream | first, valley]);
                         valley_lanes |= valley & step.lanes;
                     }
                     maxima = measure_valleys(valley_lanes);
@@ -135,10 +131,10 @@ impl LaneOutcomes {
 
     #[inline(always)]
     pub(super) fn copy_router(&mut self, source: &Self, router: RouterId) {
-        self.masks[router as usize] = source.masks[router as usize];
+        self.masks[router.index()] = source.masks[router.index()];
         for (sums, source) in self.sums.iter_mut().zip(&source.sums) {
-            if let Some(values) = source.get(router as usize) {
-                sums[router as usize] = *values;
+            if let Some(values) = source.get(router.index()) {
+                sums[router.index()] = *values;
             }
         }
     }
@@ -147,8 +143,8 @@ impl LaneOutcomes {
     #[inline(always)]
     pub(crate) fn get_values(&self, index: usize, router: RouterId) -> LaneValues {
         match index {
-            Checks::LEAK_INDEX => measure_valleys(self.masks[router as usize].valley),
-            _ => self.sums[index][router as usize],
+            Checks::LEAK_INDEX => measure_valleys(self.masks[router.index()].valley),
+            _ => self.sums[index][router.index()],
         }
     }
 }
@@ -184,8 +180,8 @@ pub(super) fn bound_sums(
             true => merge_costs(costs, network.find_arcs(step.receiver, step.sender)),
             false => costs[step.arc.index()],
         };
-        let sum = bounds[step.sender as usize].saturating_add(cost);
-        let bound = &mut bounds[step.receiver as usize];
+        let sum = bounds[step.sender.index()].saturating_add(cost);
+        let bound = &mut bounds[step.receiver.index()];
         *bound = std::hint::select_unpredictable(step.lanes & lanes != 0, sum, 0).max(*bound);
     }
     bounds.into_iter().max().unwrap_or(0)
@@ -205,18 +201,18 @@ fn sum_costs(
         || {
             let (sums, mut maxima) = (&mut sums[..], LaneValues::default());
             for &(router, lanes) in &paths.roots {
-                sums[router as usize].update_lanes(lanes, |_, _| 0);
+                sums[router.index()].update_lanes(lanes, |_, _| 0);
             }
             for step in paths.steps() {
                 if step.lanes & lanes != 0 {
-                    let (mut values, cost) = (sums[step.sender as usize], costs[step.arc.index()]);
+                    let (mut values, cost) = (sums[step.sender.index()], costs[step.arc.index()]);
                     if mixed_arcs.contains(step.arc.index()) {
                         let costs = compute_mixed_costs(step);
                         values.update_lanes(LaneMask::MAX, |lane, value| value.saturating_add(costs.0[lane]));
                     } else {
                         values.update_lanes(LaneMask::MAX, |_, value| value.saturating_add(cost));
                     }
-                    sums[step.receiver as usize].update_lanes(step.lanes, |lane, _| values.0[lane]);
+                    sums[step.receiver.index()].update_lanes(step.lanes, |lane, _| values.0[lane]);
                     maxima.update_lanes(step.lanes, |lane, maximum| maximum.max(values.0[lane]));
                 }
             }

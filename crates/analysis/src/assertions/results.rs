@@ -190,7 +190,7 @@ fn count_missing_addresses(network: &Network, check: &Check, items: &[PrefixItem
     let routers = check.is_router_checked.iter().positions(|&is_checked| is_checked).collect_vec();
     let Some(&router) = routers.first() else { return };
     for item in items.iter().filter(|item| matches!(item, PrefixItem::Address(_))) {
-        let route = (item.get_prefix(), network.get_router_name(router as RouterId));
+        let route = (item.get_prefix(), network.get_router_name(RouterId::from_index(router)));
         counter.add_routes(routers.len(), None, route, Default::default);
     }
 }

@@ -38,19 +38,19 @@ impl<'a> ViolationScreen<'a> {
                 Test::Origin(is_allowed) => {
                     let list_origins = |lane: usize| forwardings[lane].tables.iter().flat_map(|view| view.origins);
                     let has_other_origin =
-                        |&lane: &usize| list_origins(lane).any(|origin| !is_allowed[origin.router as usize]);
+                        |&lane: &usize| list_origins(lane).any(|origin| !is_allowed[origin.router.index()]);
                     (0, iterate_lanes(lanes).filter(has_other_origin).map(|lane| 1 << lane).sum())
                 }
                 _ => (0, lanes),
             };
-            check.routers.iter().for_each(|&router| watched_lanes[router as usize][kind] |= lanes);
+            check.routers.iter().for_each(|&router| watched_lanes[router.index()][kind] |= lanes);
         }
         let limits = checks.measures.iter().map(|(_, sets)| {
             let mut limits = vec![u64::MAX; paths.routers.len()];
             for &(limit, index) in
                 sets.iter().filter_map(|set| set.iter().find(|&&(_, index)| selected_lanes[index] != 0))
             {
-                checks.items[index].routers.iter().for_each(|&id| limits[id as usize] = limit.min(limits[id as usize]));
+                checks.items[index].routers.iter().for_each(|&id| limits[id.index()] = limit.min(limits[id.index()]));
             }
             (limits.iter().copied().min().unwrap_or(u64::MAX), limits)
         });
@@ -85,10 +85,10 @@ impl<'a> ViolationScreen<'a> {
                     exceeded_indexes.extend((lanes != 0).then_some(index));
                 }
                 for &(router, changed_lanes) in changed_routers {
-                    let [mut lanes, reachable_lanes] = self.watched_lanes[router as usize];
-                    lanes |= reachable_lanes & !outcomes.masks[router as usize].delivered;
+                    let [mut lanes, reachable_lanes] = self.watched_lanes[router.index()];
+                    lanes |= reachable_lanes & !outcomes.masks[router.index()].delivered;
                     for &index in &exceeded_indexes {
-                        let limit = self.limits[index].1[router as usize];
+                        let limit = self.limits[index].1[router.index()];
                         lanes |= outcomes.get_values(index, router).find_lanes_over(limit) & self.measured_lanes[index];
                     }
                     if lanes & changed_lanes != 0 {

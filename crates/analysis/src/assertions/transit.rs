@@ -92,7 +92,7 @@ impl AvoidedSet {
         let arcs = members.iter().flat_map(|&router| network.get_incoming_arcs(router));
         let exits = arcs
             .map(|&arc| (arc.reverse(), network.get_sender(arc), network.get_receiver(arc)))
-            .filter(|&(_, receiver, _)| !is_inside[receiver as usize]);
+            .filter(|&(_, receiver, _)| !is_inside[receiver.index()]);
         Self {
             exits: exits.collect(),
             is_inside,
@@ -109,10 +109,10 @@ impl AvoidedSet {
     /// Returns 1 if the path of a loaded router enters the set after its origin, and 2 if it also leaves it again.
     #[inline]
     fn measure_path(&self, forest: &PathForest, router: RouterId) -> u8 {
-        let (mut was_inside, mut has_left, mut has_entered) = (self.is_inside[router as usize], false, false);
+        let (mut was_inside, mut has_left, mut has_entered) = (self.is_inside[router.index()], false, false);
         let mut visited_count = usize::from(was_inside);
         for sender in forest.list_senders(router) {
-            let is_inside = self.is_inside[sender as usize];
+            let is_inside = self.is_inside[sender.index()];
             if was_inside && !is_inside {
                 if has_left || visited_count == self.members.len() {
                     return 1 + u8::from(has_left);
@@ -128,7 +128,7 @@ impl AvoidedSet {
     /// Sets `routers` to those whose path crosses the set.
     fn find_crossing_lanes(&self, paths: &mut LanePaths, routers: &mut Vec<RouterLanes>) {
         // The paths that are entirely inside have not entered the set.
-        let origins = self.members.iter().map(|&router| (router, paths.routers[router as usize].originated));
+        let origins = self.members.iter().map(|&router| (router, paths.routers[router.index()].originated));
         let mut inner: Vec<_> = origins.filter(|&(_, lanes)| lanes != 0).collect();
         if !inner.is_empty() {
             paths.add_subtrees(&mut inner, Some(&self.is_inside));
@@ -159,8 +159,8 @@ impl AvoidedSet {
             crossing.sort_unstable();
         } else {
             let mut set = FixedBitSet::with_capacity(self.is_inside.len());
-            crossing.iter().for_each(|&router| set.insert(router as usize));
-            crossing.iter_mut().zip(set.ones()).for_each(|(entry, router)| *entry = router as RouterId);
+            crossing.iter().for_each(|&router| set.insert(router.index()));
+            crossing.iter_mut().zip(set.ones()).for_each(|(entry, router)| *entry = RouterId::from_index(router));
         }
         crossing
     }

@@ -39,8 +39,7 @@ pub(super) fn list_heads(
     // With one table and the same ids, each router that is listed has other members.
     if !(pair.has_same_ids && new.tables.len() == 1 && difference.candidates.is_empty()) {
         let has_same_match = |router: RouterId| {
-            let old_router =
-                pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router as usize))?;
+            let old_router = pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router.index()))?;
             let match_arc = |arc| pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc.index()));
             let ((old_selection, had_route), (selection, has_route)) =
                 (old.find_match(old_router), new.find_match(router));

@@ -58,7 +58,7 @@ impl LinkJudge<'_> {
         result: &mut AssertionResult,
         findings: &mut Vec<StateFinding>,
     ) {
-        let is_selected = |arc| limit.is_router_checked[self.network.get_receiver(arc) as usize];
+        let is_selected = |arc| limit.is_router_checked[self.network.get_receiver(arc).index()];
         let (new, preexisting) = self.list_links_over(limit.value, is_selected);
         findings.extend(self.list_findings(Subject::Assertion(limit.line), &new, |_| describe_failure(&result.text)));
         (result.violation_count, result.preexisting_count) =

@@ -16,11 +16,11 @@ pub(super) fn count_routes(simulation: &Simulation) -> Vec<u32> {
     let mut counts = vec![0; network.router_count()];
     // The lowest byte of their slot can be zero for a route.
     let is_hub = |&router: &RouterId| network.get_incoming_arcs(router).len() + FIRST_ARC_SLOT as usize > 256;
-    let hubs = (0..network.router_count() as RouterId).filter(is_hub).collect_vec();
+    let hubs = network.list_routers().filter(is_hub).collect_vec();
     for (class, destinations) in (0..).zip(simulation.classes().iter()) {
         let (table, weight) = (simulation.get_table(class), destinations.len() as u32);
         let mut slots = table.slot_words().iter().map(|word| word.to_le_bytes()).collect_vec().into_flattened();
-        hubs.iter().for_each(|&hub| slots[hub as usize] = u8::from(table.get_selection(hub) != Selection::Prohibited));
+        hubs.iter().for_each(|&hub| slots[hub.index()] = u8::from(table.get_selection(hub) != Selection::Prohibited));
         counts.iter_mut().zip(slots).for_each(|(count, slot)| *count += weight * u32::from(slot != 0));
     }
     counts
@@ -42,10 +42,12 @@ impl RouteCounts {
         increases: impl Iterator<Item = (RouterId, i64)>,
     ) -> Self {
         let is_checked =
-            |&(router, _): &(RouterId, i64)| limits.iter().any(|limit| limit.is_router_checked[router as usize]);
+            |&(router, _): &(RouterId, i64)| limits.iter().any(|limit| limit.is_router_checked[router.index()]);
         Self {
-            base: SparseVector::from_entries(base.filter(is_checked)),
-            increases: SparseVector::from_entries(increases.filter(is_checked)),
+            base: SparseVector::from_entries(base.filter(is_checked).map(|(router, count)| (router.0, count))),
+            increases: SparseVector::from_entries(
+                increases.filter(is_checked).map(|(router, count)| (router.0, count)),
+            ),
             limits,
         }
     }
@@ -67,15 +69,14 @@ impl RouteCounts {
     ) -> Vec<StateFinding> {
         let [base, increases] = [&self.base, &self.increases].map(|counts| counts.to_dense(network.router_count()));
         let (get_count, mut findings) =
-            (|router: RouterId| (base[router as usize] + increases[router as usize]) as u64, Vec::new());
+            (|router: RouterId| (base[router.index()] + increases[router.index()]) as u64, Vec::new());
         for limit in &self.limits {
             let Some(result) = results.iter_mut().find(|result| result.line == limit.line) else { continue };
-            let routers =
-                limit.is_router_checked.iter().positions(|&is_checked| is_checked).map(|router| router as RouterId);
+            let routers = limit.is_router_checked.iter().positions(|&is_checked| is_checked).map(RouterId::from_index);
             let routers = routers
                 .filter(|&router| get_count(router) > limit.value)
                 .sorted_by_key(|&router| Reverse(get_count(router)));
-            let (new, preexisting): (Vec<_>, Vec<_>) = routers.partition(|&router| increases[router as usize] > 0);
+            let (new, preexisting): (Vec<_>, Vec<_>) = routers.partition(|&router| increases[router.index()] > 0);
             let Some(&worst) = new.first().or(preexisting.first()) else { continue };
             (result.holds, result.phase) = (false, Some(0));
             (result.violation_count, result.preexisting_count) =

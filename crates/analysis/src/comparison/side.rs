@@ -100,7 +100,7 @@ impl Side {
         progress: &Progress,
     ) -> Self {
         let network = simulation.model().network();
-        let all_routers = (0..network.router_count() as RouterId).collect_vec();
+        let all_routers = network.list_routers().collect_vec();
         let live_count = all_routers.iter().filter(|&&router| network.is_router_live(router)).count() as u64;
         let needs_parent = |table: &Table| table.routed_count() < live_count;
         let classes =
@@ -118,7 +118,7 @@ impl Side {
     /// Returns each router with its number of routes in the slice.
     pub(super) fn list_route_counts(&self) -> impl Iterator<Item = (RouterId, i64)> {
         let counts = self.route_counts.get_or_init(|| count_routes(&self.classes.simulations[0]));
-        (0..).zip(counts.iter().map(|&count| i64::from(count)))
+        (0..).map(RouterId).zip(counts.iter().map(|&count| i64::from(count)))
     }
 
     pub(super) fn is_checked(&self, check_index: usize, destination: DestinationId) -> bool {
@@ -227,9 +227,9 @@ impl Side {
         forest.load_paths(&forwardings[NEW], &[]);
         zones.load_zones(&forwardings[NEW], forest, &heads, |_| true);
         let mut routers = FixedBitSet::with_capacity(self.all_routers.len());
-        zones.visit_members(|router, _| routers.insert(router as usize));
+        zones.visit_members(|router, _| routers.insert(router.index()));
         let mut updated =
-            self.summarize_routers(destination, &routers.ones().map(|id| id as RouterId).collect_vec(), forest);
+            self.summarize_routers(destination, &routers.ones().map(RouterId::from_index).collect_vec(), forest);
         updated.margins.iter_mut().zip(&summary.margins).for_each(|(margin, &old)| *margin = old.min(*margin));
         Some(updated)
     }

@@ -1,7 +1,7 @@
 //! Matches the links of two inventories by their ends, and parallel links by their cells. The order of rows has no effect.
 
 use itertools::{EitherOrBoth, Itertools};
-use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_network::{ArcId, Network};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 
@@ -13,7 +13,7 @@ type Link<'a> = (Vec<[Option<&'a str>; 2]>, ArcId);
 
 /// Returns the arcs, grouped by receiver and sender.
 pub(crate) fn list_bundles(network: &Network) -> impl Iterator<Item = &[ArcId]> {
-    (0..network.router_count() as RouterId).flat_map(|router| {
+    network.list_routers().flat_map(|router| {
         network
             .get_incoming_arcs(router)
             .chunk_by(|&left, &right| network.get_sender(left) == network.get_sender(right))

@@ -47,7 +47,7 @@ pub(crate) struct SimulationPair<'a> {
 impl<'a> SimulationPair<'a> {
     pub(crate) fn new(base: &'a Simulation, changed: &'a Simulation) -> Self {
         let networks @ [old, new] = [base, changed].map(|simulation| simulation.model().network());
-        let [old_routers, new_routers] = networks.map(|network| 0..network.router_count() as RouterId);
+        let [old_routers, new_routers] = networks.map(|network| network.list_routers());
         let has_same_ids = has_same_links(networks)
             && new_routers.clone().all(|router| old.is_router_live(router) == new.is_router_live(router));
         let routers = old_routers
@@ -114,7 +114,7 @@ impl<'a> SimulationPair<'a> {
     /// Returns the id on the other side of `router` of `side`.
     #[inline]
     pub(crate) fn match_router(&self, side: usize, router: RouterId) -> Option<RouterId> {
-        self.counterparts[side][router as usize]
+        self.counterparts[side][router.index()]
     }
 
     /// Returns the id on the other side of `arc` of `side`, or of a parallel arc if that side lacks its link.
@@ -133,7 +133,7 @@ impl<'a> SimulationPair<'a> {
     pub(crate) fn classify_change(&self, routers: RouterPair, selections: [Selection; 2]) -> Option<ChangeKind> {
         let [old, new] = [OLD, NEW].map(|side| get_next_hop(self.networks[side], routers[side]?, selections[side]));
         // A next hop that was removed differs from every router.
-        classify_next_hops(old.map(|next_hop| self.match_router(OLD, next_hop).unwrap_or(RouterId::MAX)), new)
+        classify_next_hops(old.map(|next_hop| self.match_router(OLD, next_hop).unwrap_or(RouterId(u32::MAX))), new)
     }
 }
 

@@ -56,9 +56,9 @@ impl DiffRows {
         let list_rows = |group: &[DestinationId]| {
             let mut rows = Vec::new();
             TablePair::new(base, proposed, group[0]).for_each_change(|change| {
-                if is_router_selected[change.router as usize] && is_kind_selected[change.kind as usize] {
+                if is_router_selected[change.router.index()] && is_kind_selected[change.kind as usize] {
                     let next_hops = [change.old, change.new]
-                        .map(|selection| get_next_hop(network, change.router, selection).unwrap_or(0));
+                        .map(|selection| get_next_hop(network, change.router, selection).unwrap_or(RouterId(0)));
                     rows.push(Row { router: change.router, kind: change.kind, next_hops });
                 }
             });

@@ -33,7 +33,7 @@ pub(super) struct HashOrder(Vec<(u64, RouterId)>);
 
 impl HashOrder {
     pub(super) fn new(network: &Network) -> Self {
-        let routers = 0..network.router_count() as RouterId;
+        let routers = network.list_routers();
         Self(routers.map(|router| (network.get_origin_hash(router), router)).sorted_unstable().collect())
     }
 
@@ -112,14 +112,14 @@ mod tests {
             sampler.offer_changes(
                 IpNet::default(),
                 weight,
-                [(hash_text(&destination.to_string()), router)].into_iter(),
+                [(hash_text(&destination.to_string()), RouterId(router))].into_iter(),
                 |_| true,
             );
         }
         let changes = sampler.into_sorted_changes();
         assert_eq!(changes.len(), SAMPLE_SIZE);
         for router in [0, 1] {
-            let sampled = changes.iter().filter(|change| change.router == router);
+            let sampled = changes.iter().filter(|change| change.router == RouterId(router));
             let estimate: f64 = sampled.map(|change| change.estimate_route_count(&changes[SAMPLE_SIZE - 1])).sum();
             assert!((70_000.0..130_000.0).contains(&estimate), "router {router}: {estimate}");
         }

@@ -29,13 +29,13 @@ impl<'a> SlotLayout<'a> {
         let mut simple_masks = vec![0; network.router_count().div_ceil(CHUNK_SIZE)];
         let (mut offsets, mut complex_routers) = (vec![0], Vec::new());
         for router in 0..network.router_count() {
-            let arcs = network.get_incoming_arcs(router as RouterId);
+            let arcs = network.get_incoming_arcs(RouterId::from_index(router));
             let slot_count = FIRST_ARC_SLOT as usize + arcs.len();
             offsets.push(offsets[router] + slot_count as u32);
             if slot_count <= 256 && arcs.iter().map(|&arc| network.get_sender(arc)).dedup().count() == arcs.len() {
                 simple_masks[router / CHUNK_SIZE] |= 1 << (router % CHUNK_SIZE);
             } else {
-                complex_routers.push(router as RouterId);
+                complex_routers.push(RouterId::from_index(router));
             }
         }
         Self { network, offsets, simple_masks, complex_routers }
@@ -117,7 +117,7 @@ impl<'a> SlotCounters<'a> {
         let mut routers = Vec::new();
         match tables {
             [Some(old), Some(new)] => pair.append_changed_routers([old, new], &mut routers),
-            _ => routers.extend(0..self.layout.network.router_count() as RouterId),
+            _ => routers.extend(self.layout.network.list_routers()),
         }
         for router in routers.into_iter().filter(|&router| self.layout.network.is_router_live(router)) {
             let ids = [pair.match_router(NEW, router), Some(router)];
@@ -137,13 +137,13 @@ impl<'a> SlotCounters<'a> {
     }
 
     pub(super) fn add_change(&mut self, router: RouterId, kind: ChangeKind, arcs: [Option<ArcId>; 2], weight: u64) {
-        self.change_masks[router as usize / CHUNK_SIZE][kind as usize] |= 1 << (router as usize % CHUNK_SIZE);
+        self.change_masks[router.index() / CHUNK_SIZE][kind as usize] |= 1 << (router.index() % CHUNK_SIZE);
         self.counters.add_change(router, kind, arcs, weight);
     }
 
     /// Returns whether the last tables that were added have a change of `kind` at `router`.
     pub(super) fn has_changed(&self, router: RouterId, kind: ChangeKind) -> bool {
-        self.change_masks[router as usize / CHUNK_SIZE][kind as usize] >> (router as usize % CHUNK_SIZE) & 1 == 1
+        self.change_masks[router.index() / CHUNK_SIZE][kind as usize] >> (router.index() % CHUNK_SIZE) & 1 == 1
     }
 
     pub(super) fn merge(&mut self, other: &Self) {
@@ -152,7 +152,7 @@ impl<'a> SlotCounters<'a> {
     }
 
     pub(super) fn finish(mut self) -> DenseCounters {
-        for (router, (&start, &end)) in (0..).zip(self.layout.offsets.iter().tuple_windows()) {
+        for (router, (&start, &end)) in (0..).map(RouterId).zip(self.layout.offsets.iter().tuple_windows()) {
             let changes = &self.slots[(start + FIRST_ARC_SLOT) as usize..end as usize];
             for (&arc, change) in self.layout.network.get_incoming_arcs(router).iter().zip(changes) {
                 self.counters.links[arc.link().index()] += change;

@@ -49,7 +49,7 @@ impl DenseCounters {
 
     /// Counts `weight` routes of `router` that move from the first of `arcs` to the second.
     pub(super) fn add_change(&mut self, router: RouterId, kind: ChangeKind, arcs: [Option<ArcId>; 2], weight: u64) {
-        self.routers[router as usize].0[kind as usize] += weight;
+        self.routers[router.index()].0[kind as usize] += weight;
         for (arc, sign) in arcs.into_iter().zip([-1, 1]) {
             arc.inspect(|&arc| self.links[arc.link().index()] += sign * weight as i64);
         }
@@ -100,7 +100,9 @@ impl DiffOutput {
 
     /// Returns addends of the net change in the number of routes of each router.
     pub(crate) fn list_route_increases(&self) -> impl Iterator<Item = (RouterId, i64)> {
-        self.routers.iter().map(|(router, ChangeCounts([lost, gained, _]))| (router, gained as i64 - lost as i64))
+        self.routers
+            .iter()
+            .map(|(router, ChangeCounts([lost, gained, _]))| (RouterId(router), gained as i64 - lost as i64))
     }
 
     /// Adds the changes of the routes to `prefix` to its group.
@@ -152,7 +154,7 @@ impl DiffOutput {
         let mut regions: HashMap<&str, ChangeCounts> = HashMap::default();
         for (router, counts) in SparseVector::from_dense(self.routers.to_dense(0)).iter() {
             total += counts;
-            if let Some(region) = network.get_router_attribute(router, REGION_COLUMN) {
+            if let Some(region) = network.get_router_attribute(RouterId(router), REGION_COLUMN) {
                 *regions.entry(region).or_default() += counts;
             }
         }

@@ -27,7 +27,7 @@ impl Translation {
     pub(super) fn new(networks: [&Network; 2], counterparts: &[Vec<Option<RouterId>>; 2]) -> Self {
         let arcs = match_arcs(networks, &counterparts[NEW]);
         let (mut runs, mut irregular_routers) = (Vec::<Run>::new(), Vec::new());
-        for (router, old_router) in (0..).zip(&counterparts[NEW]) {
+        for (router, old_router) in (0..).map(RouterId).zip(&counterparts[NEW]) {
             let incoming = networks[NEW].get_incoming_arcs(router);
             let has_same_slots = |&old: &RouterId| {
                 incoming.len() + FIRST_ARC_SLOT as usize <= 256
@@ -37,7 +37,7 @@ impl Translation {
                         .copied()
                         .map(Some))
             };
-            match (old_router.filter(has_same_slots).map(|old| [old as usize, router as usize]), runs.last_mut()) {
+            match (old_router.filter(has_same_slots).map(|old| [old.index(), router.index()]), runs.last_mut()) {
                 (None, _) => irregular_routers.push(router),
                 (Some(starts), Some(run)) if run.starts.map(|start| start + run.length) == starts => run.length += 1,
                 (Some(starts), _) => runs.push(Run { starts, length: 1 }),
@@ -58,7 +58,10 @@ impl Translation {
             let chunks = old.chunks(CHUNK_SIZE).zip(new.chunks(CHUNK_SIZE)).zip((starts[NEW]..).step_by(CHUNK_SIZE));
             for ((old, new), start) in chunks.filter(|((old, new), _)| old != new) {
                 routers.extend(
-                    old.iter().zip(new).positions(|(old, new)| old != new).map(|offset| (start + offset) as RouterId),
+                    old.iter()
+                        .zip(new)
+                        .positions(|(old, new)| old != new)
+                        .map(|offset| RouterId::from_index(start + offset)),
                 );
             }
         }
@@ -70,7 +73,7 @@ fn match_arcs(networks @ [old, new]: [&Network; 2], old_routers: &[Option<Router
     let mut matches = networks.map(|network| vec![None; network.arc_count()]);
     for bundle in list_bundles(new) {
         let ends = [new.get_receiver(bundle[0]), new.get_sender(bundle[0])];
-        let [Some(receiver), Some(sender)] = ends.map(|router| old_routers[router as usize]) else { continue };
+        let [Some(receiver), Some(sender)] = ends.map(|router| old_routers[router.index()]) else { continue };
         let bundles = [old.find_arcs(receiver, sender), bundle];
         let pairs = match_bundles(networks, bundles);
         for (side, matches) in matches.iter_mut().enumerate() {

@@ -6,10 +6,10 @@ use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, RouterId};
 
 /// Values of an endpoint that are no router.
-const NOT_LOADED: RouterId = RouterId::MAX;
-const NO_MATCH: RouterId = RouterId::MAX - 1;
+const NOT_LOADED: RouterId = RouterId(u32::MAX);
+const NO_MATCH: RouterId = RouterId(u32::MAX - 1);
 /// Set in an endpoint that does not deliver the packets.
-const DROPPED_BIT: RouterId = 1 << (RouterId::BITS - 1);
+const DROPPED_BIT: u32 = 1 << (u32::BITS - 1);
 
 /// Values of [`Edge::arc`] that are no arc.
 const PROHIBITED: ArcId = ArcId(u32::MAX);
@@ -48,7 +48,7 @@ struct SlotDecoder {
 impl SlotDecoder {
     fn new(network: &Network) -> Self {
         let mut decoder = Self { offsets: Vec::new(), edges: Vec::new(), hubs: Vec::new() };
-        for router in 0..network.router_count() as RouterId {
+        for router in network.list_routers() {
             let start = decoder.edges.len();
             let learned = network.get_incoming_arcs(router).iter().map(|&arc| Selection::Learned(arc));
             let selections = [Selection::Prohibited, Selection::Originated].into_iter().chain(learned);
@@ -89,7 +89,7 @@ impl PathForest {
             has_route: vec![false; router_count],
             values: vec![0; router_count],
             order: Vec::new(),
-            order_hint: (0..router_count as RouterId).collect(),
+            order_hint: RouterId::list_first(router_count).collect(),
             decoder: None,
             first_children: vec![NOT_LOADED; router_count],
             next_siblings: vec![NOT_LOADED; router_count],
@@ -106,11 +106,11 @@ impl PathForest {
             self.order.clear();
             self.has_children = false;
             sort_routers(forwarding, &self.order_hint, &mut self.endpoints, &mut self.order, |router| {
-                self.edges[router as usize]
+                self.edges[router.index()]
             });
             return self.order_hint.copy_from_slice(&self.order);
         }
-        self.order.drain(..).for_each(|router| self.endpoints[router as usize] = NOT_LOADED);
+        self.order.drain(..).for_each(|router| self.endpoints[router.index()] = NOT_LOADED);
         self.is_decoded = false;
         if routers.len() > self.endpoints.len().div_ceil(DECODED_ROUTERS_PER_LOOKUP) && !forwarding.tables.is_empty() {
             self.decode_table(forwarding);
@@ -123,14 +123,14 @@ impl PathForest {
         self.has_children = false;
         if self.is_decoded {
             return sort_routers(forwarding, routers, &mut self.endpoints, &mut self.order, |router| {
-                self.edges[router as usize]
+                self.edges[router.index()]
             });
         }
         sort_routers(forwarding, routers, &mut self.endpoints, &mut self.order, |router| {
             let (selection, has_route) = forwarding.find_match(router);
-            self.has_route[router as usize] = has_route;
-            self.edges[router as usize] = Edge::new(forwarding.network, router, selection);
-            self.edges[router as usize]
+            self.has_route[router.index()] = has_route;
+            self.edges[router.index()] = Edge::new(forwarding.network, router, selection);
+            self.edges[router.index()]
         });
     }
 
@@ -139,7 +139,7 @@ impl PathForest {
     pub(crate) fn decode_senders(&mut self, forwarding: &Forwarding) -> impl Fn(RouterId) -> RouterId + use<'_> {
         self.decode_table(forwarding);
         let edges = &self.edges[..];
-        move |router| edges[router as usize].sender
+        move |router| edges[router.index()].sender
     }
 
     /// Sets `edges` and `has_route` for every router.
@@ -168,23 +168,23 @@ impl PathForest {
         let overridden = forwarding.tables.iter().flat_map(|view| view.overrides).map(|&(router, _)| router);
         for router in overridden.chain(decoder.hubs.iter().copied()) {
             let (selection, has_route) = forwarding.find_match(router);
-            self.has_route[router as usize] = has_route;
-            self.edges[router as usize] = Edge::new(network, router, selection);
+            self.has_route[router.index()] = has_route;
+            self.edges[router.index()] = Edge::new(network, router, selection);
         }
     }
 
     /// Returns whether a loaded router has a route to the prefix itself.
     #[inline]
     pub(crate) fn has_route(&self, router: RouterId) -> bool {
-        self.has_route[router as usize]
+        self.has_route[router.index()]
     }
 
     /// Returns the router at whose origination the packets of a loaded router end; `None` if that has no match.
     #[inline]
     pub(crate) fn get_endpoint(&self, router: RouterId) -> Option<RouterId> {
-        Some(self.endpoints[router as usize])
+        Some(self.endpoints[router.index()])
             .filter(|&endpoint| endpoint < NO_MATCH)
-            .map(|endpoint| endpoint & !DROPPED_BIT)
+            .map(|endpoint| RouterId(endpoint.0 & !DROPPED_BIT))
     }
 
     pub(crate) fn list_loaded_routers(&self) -> &[RouterId] {
@@ -194,13 +194,13 @@ impl PathForest {
     /// Returns whether `router` is one of those that were loaded, or on one of their paths.
     #[inline]
     pub(crate) fn is_loaded(&self, router: RouterId) -> bool {
-        self.endpoints[router as usize] != NOT_LOADED
+        self.endpoints[router.index()] != NOT_LOADED
     }
 
     /// Returns whether the packets of a loaded router end at their owner.
     #[inline]
     pub(crate) fn is_delivered(&self, router: RouterId) -> bool {
-        self.endpoints[router as usize] < DROPPED_BIT
+        self.endpoints[router.index()].0 < DROPPED_BIT
     }
 
     /// Returns the arcs of the path of a loaded router.
@@ -217,33 +217,33 @@ impl PathForest {
 
     #[inline]
     fn list_edges(&self, router: RouterId) -> impl Iterator<Item = Edge> + Clone {
-        let first = self.get_endpoint(router).map(|_| self.edges[router as usize]);
-        std::iter::successors(first, |edge| Some(self.edges[edge.sender as usize]))
+        let first = self.get_endpoint(router).map(|_| self.edges[router.index()]);
+        std::iter::successors(first, |edge| Some(self.edges[edge.sender.index()]))
             .take_while(|edge| edge.arc < ORIGINATED)
     }
 
     /// Returns the sender of `arc` if `router` is loaded and forwards over it.
     #[inline]
     pub(crate) fn find_sender(&self, router: RouterId, arc: ArcId) -> Option<RouterId> {
-        let edge = self.edges[router as usize];
+        let edge = self.edges[router.index()];
         (edge.arc == arc && self.is_loaded(router)).then_some(edge.sender)
     }
 
     /// Visits `root`, whose packets must end at an origination, and each loaded router whose path contains it.
     pub(crate) fn visit_subtree(&mut self, root: RouterId, mut visit: impl FnMut(RouterId)) {
         if !std::mem::replace(&mut self.has_children, true) {
-            self.order.iter().for_each(|&router| self.first_children[router as usize] = NOT_LOADED);
-            for &router in self.order.iter().filter(|&&router| self.edges[router as usize].arc < ORIGINATED) {
-                let first_child = &mut self.first_children[self.edges[router as usize].sender as usize];
-                self.next_siblings[router as usize] = std::mem::replace(first_child, router);
+            self.order.iter().for_each(|&router| self.first_children[router.index()] = NOT_LOADED);
+            for &router in self.order.iter().filter(|&&router| self.edges[router.index()].arc < ORIGINATED) {
+                let first_child = &mut self.first_children[self.edges[router.index()].sender.index()];
+                self.next_siblings[router.index()] = std::mem::replace(first_child, router);
             }
         }
         let mut router = root;
         loop {
             visit(router);
-            let mut next = self.first_children[router as usize];
+            let mut next = self.first_children[router.index()];
             while next == NOT_LOADED && router != root {
-                (next, router) = (self.next_siblings[router as usize], self.edges[router as usize].sender);
+                (next, router) = (self.next_siblings[router.index()], self.edges[router.index()].sender);
             }
             if next == NOT_LOADED {
                 return;
@@ -262,13 +262,13 @@ impl PathForest {
     ) -> u64 {
         let (edges, values) = (&self.edges[..], &mut self.values[..self.edges.len()]);
         self.order.iter().fold(0, |maximum, &router| {
-            let Edge { arc, sender } = edges[router as usize];
+            let Edge { arc, sender } = edges[router.index()];
             let value = match inputs.get(arc.index()) {
-                Some(&input) => extend_value(values[sender as usize], arc, input),
+                Some(&input) => extend_value(values[sender.index()], arc, input),
                 None if arc == ORIGINATED => get_initial_value(router),
                 None => 0,
             };
-            values[router as usize] = value;
+            values[router.index()] = value;
             maximum.max(value)
         })
     }
@@ -276,7 +276,7 @@ impl PathForest {
     /// Returns the result of the last [`Self::fold_paths`] for a loaded router.
     #[inline]
     pub(crate) fn get_value(&self, router: RouterId) -> u64 {
-        self.values[router as usize]
+        self.values[router.index()]
     }
 }
 
@@ -290,32 +290,32 @@ fn sort_routers(
     mut get_edge: impl FnMut(RouterId) -> Edge,
 ) {
     for mut router in routers.iter().copied() {
-        if endpoints[router as usize] != NOT_LOADED {
+        if endpoints[router.index()] != NOT_LOADED {
             continue;
         }
         let mut edge = get_edge(router);
-        let mut endpoint = endpoints[edge.sender as usize];
+        let mut endpoint = endpoints[edge.sender.index()];
         order.push(router);
         if endpoint != NOT_LOADED {
-            endpoints[router as usize] = endpoint;
+            endpoints[router.index()] = endpoint;
             continue;
         }
         let start = order.len() - 1;
         loop {
             // The provisional `NO_MATCH` also ends a loop, which only a table that fails the audit has.
-            endpoints[router as usize] = match edge.arc {
+            endpoints[router.index()] = match edge.arc {
                 ORIGINATED if forwarding.delivers_at(router) => router,
-                ORIGINATED => router | DROPPED_BIT,
+                ORIGINATED => RouterId(router.0 | DROPPED_BIT),
                 _ => NO_MATCH,
             };
-            (router, endpoint) = (edge.sender, endpoints[edge.sender as usize]);
+            (router, endpoint) = (edge.sender, endpoints[edge.sender.index()]);
             if endpoint != NOT_LOADED {
                 break;
             }
             edge = get_edge(router);
             order.push(router);
         }
-        order[start..].iter().for_each(|&router| endpoints[router as usize] = endpoint);
+        order[start..].iter().for_each(|&router| endpoints[router.index()] = endpoint);
         order[start..].reverse();
     }
 }

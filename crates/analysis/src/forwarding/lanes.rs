@@ -33,7 +33,7 @@ struct ArcEntry {
 impl ArcIndex {
     pub(crate) fn new(network: &Network) -> Self {
         let (mut offsets, mut arcs, mut indexes) = (vec![0], Vec::<ArcId>::new(), vec![0; network.arc_count()]);
-        for router in 0..network.router_count() as RouterId {
+        for router in network.list_routers() {
             arcs.extend(network.get_incoming_arcs(router));
             offsets.push(arcs.len() as u32);
         }
@@ -45,7 +45,7 @@ impl ArcIndex {
 
     #[inline(always)]
     fn get_range(&self, router: RouterId) -> Range<usize> {
-        self.offsets[router as usize] as usize..self.offsets[router as usize + 1] as usize
+        self.offsets[router.index()] as usize..self.offsets[router.index() + 1] as usize
     }
 }
 
@@ -99,7 +99,7 @@ impl<'a> LanePaths<'a> {
             steps: Vec::new(),
             step_count: 0,
             loaded_steps: Vec::new(),
-            order_hint: (0..router_count as RouterId).collect(),
+            order_hint: RouterId::list_first(router_count).collect(),
             marks: vec![[0; 2]; router_count],
             stack: Vec::new(),
         }
@@ -113,13 +113,13 @@ impl<'a> LanePaths<'a> {
         self.sort_paths(&routers);
         self.steps[..self.step_count].clone_into(&mut self.loaded_steps);
         let (mut is_listed, mut count) = (vec![false; routers.len()], 0);
-        self.order_hint.resize(routers.len() + 1, 0);
+        self.order_hint.resize(routers.len() + 1, RouterId(0));
         for step in &self.steps[..self.step_count] {
-            self.routers[step.sender as usize].transit |= step.lanes;
+            self.routers[step.sender.index()].transit |= step.lanes;
             self.order_hint[count] = step.receiver;
-            count += usize::from(!std::mem::replace(&mut is_listed[step.receiver as usize], true));
+            count += usize::from(!std::mem::replace(&mut is_listed[step.receiver.index()], true));
         }
-        self.order_hint.splice(count.., is_listed.iter().positions(|is_listed| !is_listed).map(|id| id as RouterId));
+        self.order_hint.splice(count.., is_listed.iter().positions(|is_listed| !is_listed).map(RouterId::from_index));
     }
 
     fn decode_tables(&mut self, forwardings: &[Forwarding]) {
@@ -156,14 +156,15 @@ impl<'a> LanePaths<'a> {
             }
         }
         let is_hub = |&router: &RouterId| index.get_range(router).len() + FIRST_ARC_SLOT as usize > 256;
-        for (router, lane) in (0..router_count as RouterId).filter(is_hub).cartesian_product(0..forwardings.len()) {
+        for (router, lane) in RouterId::list_first(router_count).filter(is_hub).cartesian_product(0..forwardings.len())
+        {
             self.set_match(router, lane, forwardings[lane].find_match(router));
         }
     }
 
     #[inline]
     pub(crate) fn get_match(&self, router: RouterId, lane: usize) -> (Selection, bool) {
-        let (masks, has_lane) = (self.routers[router as usize], |lanes: LaneMask| lanes >> lane & 1 != 0);
+        let (masks, has_lane) = (self.routers[router.index()], |lanes: LaneMask| lanes >> lane & 1 != 0);
         let selection = match self.index.get_range(router).find(|&index| has_lane(self.arc_lanes[index])) {
             Some(index) => Selection::Learned(self.index.entries[index].arc),
             None if has_lane(masks.originated) => Selection::Originated,
@@ -177,14 +178,14 @@ impl<'a> LanePaths<'a> {
     pub(crate) fn set_match(&mut self, router: RouterId, lane: usize, (selection, has_route): (Selection, bool)) {
         let set_lane = |lanes: &mut LaneMask, is_set| *lanes = *lanes & !(1 << lane) | LaneMask::from(is_set) << lane;
         self.arc_lanes[self.index.get_range(router)].iter_mut().for_each(|lanes| set_lane(lanes, false));
-        let masks = &mut self.routers[router as usize];
+        let masks = &mut self.routers[router.index()];
         set_lane(&mut masks.routed, has_route);
         set_lane(&mut masks.originated, selection == Selection::Originated);
         set_lane(&mut masks.learned, matches!(selection, Selection::Learned(_)));
         if let Selection::Learned(arc) = selection {
             let index = self.index.indexes[arc.index()] as usize;
             self.arc_lanes[index] |= 1 << lane;
-            self.routers[self.index.entries[index].sender as usize].transit |= 1 << lane;
+            self.routers[self.index.entries[index].sender.index()].transit |= 1 << lane;
         }
     }
 
@@ -205,30 +206,30 @@ impl<'a> LanePaths<'a> {
         self.roots.clear();
         self.step_count = 0;
         for &(router, lanes) in routers {
-            let learned = lanes & self.routers[router as usize].learned;
-            self.marks[router as usize] = [learned; 2];
+            let learned = lanes & self.routers[router.index()].learned;
+            self.marks[router.index()] = [learned; 2];
             self.roots.extend((learned != lanes).then_some((router, lanes & !learned)));
         }
         for &first in routers {
             let mut next = Some(first);
             while let Some((router, lanes)) = next {
-                let (range, mut pending) = (self.index.get_range(router), self.marks[router as usize][PENDING]);
+                let (range, mut pending) = (self.index.get_range(router), self.marks[router.index()][PENDING]);
                 let mut arcs = self.index.entries[range.clone()].iter().zip(&self.arc_lanes[range]);
                 if self.steps.len() < self.step_count + arcs.len() {
                     self.steps.resize(2 * (self.step_count + arcs.len()), LaneStep::default());
                 }
                 let (steps, mut count) = (&mut self.steps[..], self.step_count);
                 for (&ArcEntry { arc, sender, .. }, arc_lanes) in arcs.clone() {
-                    let ready = pending & arc_lanes & !self.marks[sender as usize][PENDING];
+                    let ready = pending & arc_lanes & !self.marks[sender.index()][PENDING];
                     steps[count] = LaneStep { receiver: router, sender, arc, lanes: ready };
                     count += usize::from(ready != 0);
                     pending &= !ready;
                 }
                 self.step_count = count;
-                let (marks, missing) = (&mut self.marks[router as usize], lanes & pending);
+                let (marks, missing) = (&mut self.marks[router.index()], lanes & pending);
                 *marks = [pending, marks[UNVISITED] & pending & !lanes];
                 let find_dependency = |(entry, arc_lanes): (&ArcEntry, &LaneMask)| {
-                    let lanes = missing & arc_lanes & self.marks[entry.sender as usize][UNVISITED];
+                    let lanes = missing & arc_lanes & self.marks[entry.sender.index()][UNVISITED];
                     (lanes != 0).then_some((entry.sender, lanes))
                 };
                 next = if missing == 0 {
@@ -238,7 +239,7 @@ impl<'a> LanePaths<'a> {
                     Some(dependency)
                 } else {
                     // A loop, which only a table that fails the audit has.
-                    self.marks[router as usize][PENDING] &= !missing;
+                    self.marks[router.index()][PENDING] &= !missing;
                     self.roots.push((router, missing));
                     self.stack.pop()
                 };
@@ -252,9 +253,9 @@ impl<'a> LanePaths<'a> {
         let Self { index, arc_lanes, routers: masks, marks, stack: queue, loaded_steps, .. } = self;
         std::mem::swap(routers, queue);
         let mut visit_router = |marks: &mut [[LaneMask; 2]], router: RouterId, lanes: LaneMask| {
-            let [visited, queued] = &mut marks[router as usize];
+            let [visited, queued] = &mut marks[router.index()];
             routers.extend((*visited == 0).then_some((router, 0)));
-            let (transit, was_queued) = (lanes & !*visited & masks[router as usize].transit, *queued != 0);
+            let (transit, was_queued) = (lanes & !*visited & masks[router.index()].transit, *queued != 0);
             (*visited, *queued) = (*visited | lanes, *queued | transit);
             transit != 0 && !was_queued
         };
@@ -265,11 +266,11 @@ impl<'a> LanePaths<'a> {
                 queue.clear();
                 return scan_subtrees(loaded_steps, marks, routers);
             }
-            let lanes = std::mem::take(&mut marks[router as usize][1]);
+            let lanes = std::mem::take(&mut marks[router.index()][1]);
             for &ArcEntry { sender: neighbor, reverse_index, .. } in &index.entries[index.get_range(router)] {
                 let lanes = lanes & arc_lanes[reverse_index as usize];
                 if lanes != 0
-                    && is_included.is_none_or(|is_included| is_included[neighbor as usize])
+                    && is_included.is_none_or(|is_included| is_included[neighbor.index()])
                     && visit_router(marks, neighbor, lanes)
                 {
                     queue.push((neighbor, 0));
@@ -278,20 +279,20 @@ impl<'a> LanePaths<'a> {
             position += 1;
         }
         queue.clear();
-        routers.iter_mut().for_each(|(router, lanes)| *lanes = std::mem::take(&mut marks[*router as usize][0]));
+        routers.iter_mut().for_each(|(router, lanes)| *lanes = std::mem::take(&mut marks[router.index()][0]));
     }
 }
 
 /// Sets `routers` to those whose path has a router with the first of its `marks`, and clears all marks.
 fn scan_subtrees(steps: &[LaneStep], marks: &mut [[LaneMask; 2]], routers: &mut Vec<RouterLanes>) {
     for step in steps {
-        marks[step.receiver as usize][0] |= marks[step.sender as usize][0] & step.lanes;
+        marks[step.receiver.index()][0] |= marks[step.sender.index()][0] & step.lanes;
     }
-    routers.resize(marks.len(), (0, 0));
+    routers.resize(marks.len(), (RouterId(0), 0));
     let mut count = 0;
     for (marks, router) in marks.iter_mut().zip(0..) {
         let [lanes, _] = std::mem::take(marks);
-        routers[count] = (router, lanes);
+        routers[count] = (RouterId(router), lanes);
         count += usize::from(lanes != 0);
     }
     routers.truncate(count);

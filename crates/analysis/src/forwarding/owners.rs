@@ -154,12 +154,12 @@ impl Owners {
         let inventory_count = inventory.list_destinations().end;
         // Events only append origin sets and profiles, so the inventory's ids are valid in `network`.
         let (mut list_ids, mut profiles) = (vec![None; network.origin_set_count()], foldhash::HashMap::default());
-        let router_asns = (0..network.router_count() as RouterId).map(|id| read_router_asn(network, id)).collect_vec();
+        let router_asns = network.list_routers().map(|id| read_router_asn(network, id)).collect_vec();
         let mut intern_origins = |source: &Network, destination| {
             *list_ids[source.get_origin_set(destination) as usize].get_or_insert_with(|| {
                 let origins = source.get_originations(destination).iter().map(|&entry| {
                     let origin = profiles.entry(entry.profile).or_insert_with(|| Origin::read_profile(network, entry));
-                    origin.move_to_router(entry.router, router_asns[entry.router as usize])
+                    origin.move_to_router(entry.router, router_asns[entry.router.index()])
                 });
                 lists.insert_full(origins.collect()).0 as OriginListId
             })

@@ -42,14 +42,14 @@ impl Zones {
     ) {
         match std::mem::take(&mut self.has_all_labels) {
             true => self.labels.fill(UNLABELED),
-            false => self.labeled.iter().for_each(|&router| self.labels[router as usize] = UNLABELED),
+            false => self.labeled.iter().for_each(|&router| self.labels[router.index()] = UNLABELED),
         }
-        heads.iter().zip(0..).for_each(|(&head, index)| self.labels[head as usize] = index);
+        heads.iter().zip(0..).for_each(|(&head, index)| self.labels[head.index()] = index);
         heads.clone_into(&mut self.labeled);
         self.sizes.clear();
         self.sizes.resize(heads.len(), 0);
         if self.search_subtrees(forwarding, is_needed).is_some() {
-            self.labeled.iter().for_each(|&router| self.sizes[self.labels[router as usize] as usize] += 1);
+            self.labeled.iter().for_each(|&router| self.sizes[self.labels[router.index()] as usize] += 1);
         } else {
             self.label_all_routers(forest.decode_senders(forwarding));
         }
@@ -67,14 +67,14 @@ impl Zones {
             .filter(|&(index, _)| is_needed(index))
             .try_for_each(|(_, &head)| charge_router(head))?;
         while let Some(&router) = self.labeled.get(index) {
-            let label = self.labels[router as usize];
+            let label = self.labels[router.index()];
             index += 1;
             for &arc in network.get_incoming_arcs(router).iter().take_while(|_| is_needed(label as usize)) {
                 let neighbor = network.get_sender(arc);
-                if self.labels[neighbor as usize] == UNLABELED
+                if self.labels[neighbor.index()] == UNLABELED
                     && forwarding.find_match(neighbor).0 == Selection::Learned(arc.reverse())
                 {
-                    self.labels[neighbor as usize] = label;
+                    self.labels[neighbor.index()] = label;
                     self.labeled.push(neighbor);
                     charge_router(neighbor)?;
                 }
@@ -90,18 +90,18 @@ impl Zones {
         for start in 0..labels.len() {
             let mut label = labels[start];
             if label == UNLABELED {
-                label = labels[get_sender(start as RouterId) as usize];
+                label = labels[get_sender(RouterId::from_index(start)).index()];
             }
             if label == UNLABELED {
-                let mut router = start as RouterId;
-                while labels[router as usize] == UNLABELED {
+                let mut router = RouterId::from_index(start);
+                while labels[router.index()] == UNLABELED {
                     // The provisional label ends the walk at a root, and in a loop.
-                    labels[router as usize] = NO_ZONE;
+                    labels[router.index()] = NO_ZONE;
                     path.push(router);
                     router = get_sender(router);
                 }
-                label = labels[router as usize];
-                path.drain(..).for_each(|router| labels[router as usize] = label);
+                label = labels[router.index()];
+                path.drain(..).for_each(|router| labels[router.index()] = label);
             }
             labels[start] = label;
             if let Some(size) = self.sizes.get_mut(label as usize) {
@@ -113,14 +113,14 @@ impl Zones {
     /// Returns the index of the head of `router`.
     #[inline]
     pub(crate) fn find_zone(&self, router: RouterId) -> Option<usize> {
-        Some(self.labels[router as usize]).filter(|&label| label < NO_ZONE).map(|label| label as usize)
+        Some(self.labels[router.index()]).filter(|&label| label < NO_ZONE).map(|label| label as usize)
     }
 
     /// Visits each router of a zone, with the index of its head.
     pub(crate) fn visit_members(&self, mut visit: impl FnMut(RouterId, usize)) {
         let mut visit_router = |router| self.find_zone(router).into_iter().for_each(|index| visit(router, index));
         match self.has_all_labels {
-            true => (0..self.labels.len() as RouterId).for_each(visit_router),
+            true => RouterId::list_first(self.labels.len()).for_each(visit_router),
             false => self.labeled.iter().for_each(|&router| visit_router(router)),
         }
     }

@@ -32,7 +32,7 @@ struct Exemption {
 
 impl Exemption {
     fn selects_router(&self, router: RouterId) -> bool {
-        self.is_router_selected.as_ref().is_none_or(|is_selected| is_selected[router as usize])
+        self.is_router_selected.as_ref().is_none_or(|is_selected| is_selected[router.index()])
     }
 }
 
@@ -76,7 +76,10 @@ impl<'a> Exemptions<'a> {
 
     /// Returns the network of `router` and its id there. An id past the changed network's is one of the base.
     pub(crate) fn locate_router(&self, router: RouterId) -> (&'a Network, RouterId) {
-        router.checked_sub(self.network.router_count() as RouterId).map_or((self.network, router), |id| (self.base, id))
+        router
+            .0
+            .checked_sub(self.network.router_count() as u32)
+            .map_or((self.network, router), |id| (self.base, RouterId(id)))
     }
 
     fn list_items(&self, kind: FindingKind) -> impl Iterator<Item = &Exemption> {
@@ -119,9 +122,9 @@ impl<'a> Exemptions<'a> {
 
     fn add_routers(&self, routers: impl Iterator<Item = RouterId>, counter: &mut FindingCounter) {
         if counter.extent.can_select_routers() {
-            let unseen = routers.filter(|&router| !counter.seen_routers.contains(router as usize)).collect_vec();
+            let unseen = routers.filter(|&router| !counter.seen_routers.contains(router.index())).collect_vec();
             counter.extent.add_routers(unseen.iter().map(|&router| self.locate_router(router)));
-            counter.seen_routers.extend(unseen.into_iter().map(|router| router as usize));
+            counter.seen_routers.extend(unseen.into_iter().map(|router| router.index()));
         }
     }
 
@@ -170,8 +173,7 @@ impl<'a> Exemptions<'a> {
     pub(crate) fn to_sender_exemptions(&self) -> SenderExemptions {
         let items = self.items.iter().filter(|item| item.prefixes.is_none()).into_group_map_by(|item| item.kind);
         let list_routers = |(kind, items): (_, Vec<&Exemption>)| {
-            let routers =
-                (0..self.network.router_count() as RouterId).filter(|&router| self.allows_router(kind, router));
+            let routers = self.network.list_routers().filter(|&router| self.allows_router(kind, router));
             (kind, items.iter().all(|item| item.is_router_selected.is_some()).then(|| routers.collect()))
         };
         SenderExemptions(items.into_iter().map(list_routers).collect())

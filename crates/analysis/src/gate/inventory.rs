@@ -18,8 +18,9 @@ pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) ->
     if base.shares_attributes_with(network) {
         return findings;
     }
-    let is_allowed =
-        |router: &RouterId| exemptions.allows_router(FindingKind::Loss, network.router_count() as RouterId + router);
+    let is_allowed = |router: &RouterId| {
+        exemptions.allows_router(FindingKind::Loss, RouterId::from_index(network.router_count() + router.index()))
+    };
     for (is_allowed, routers) in pair.list_removed_routers().into_group_map_by(is_allowed).into_iter().sorted() {
         let (count, names) =
             (routers.len() as u64, routers.iter().map(|&id| base.get_router_name(id).to_owned()).collect_vec());

@@ -29,9 +29,7 @@ fn list_unknown_names(model: &Model) -> BTreeSet<String> {
     for (id, attribute) in program.attributes.iter().enumerate() {
         let values: foldhash::HashSet<_> = match attribute.scope {
             _ if attribute.quoted_symbols.is_empty() => continue,
-            Scope::Router => {
-                (0..network.router_count() as _).map(|router| bindings.get_router_value(id, router)).collect()
-            }
+            Scope::Router => network.list_routers().map(|router| bindings.get_router_value(id, router)).collect(),
             Scope::Link => network.list_arcs().map(|arc| bindings.get_link_value(id, arc)).collect(),
             Scope::Origin => {
                 (0..bindings.profile_count() as _).map(|profile| bindings.get_origin_value(id, profile)).collect()

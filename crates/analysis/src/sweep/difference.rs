@@ -49,9 +49,9 @@ impl IntactDifference {
             let mut visited_routers = FixedBitSet::new();
             for forwarding in &forwardings {
                 forest.load_paths(forwarding, &routers);
-                visited_routers.extend(forest.list_loaded_routers().iter().map(|&router| router as usize));
+                visited_routers.extend(forest.list_loaded_routers().iter().map(|&router| router.index()));
             }
-            let differing_routers = routers.into_iter().map(|router| router as usize).collect();
+            let differing_routers = routers.into_iter().map(|router| router.index()).collect();
             Some(GroupDifference { classes, differing_routers, visited_routers })
         };
         batch.iter().map(compare_group).collect::<Option<_>>().map(Self)
@@ -81,9 +81,9 @@ impl GroupDifference {
             let forwarding = side.get_forwarding(class);
             let joins_differing_path = |router: RouterId| {
                 let next_hop = get_next_hop(forwarding.network, router, forwarding.find_match(router).0);
-                next_hop.is_some_and(|next_hop| self.differing_routers.contains(next_hop as usize))
+                next_hop.is_some_and(|next_hop| self.differing_routers.contains(next_hop.index()))
             };
-            routers.any(|router| self.visited_routers.contains(router as usize) || joins_differing_path(router))
+            routers.any(|router| self.visited_routers.contains(router.index()) || joins_differing_path(router))
         }
     }
 }

@@ -55,7 +55,7 @@ pub(super) fn check_increases(
             routers.iter().filter_map(find_violation).collect_vec()
         };
         let checked =
-            routers.iter().filter(|&&router| checks[NEW].items[check_index].is_router_checked[router as usize]);
+            routers.iter().filter(|&&router| checks[NEW].items[check_index].is_router_checked[router.index()]);
         let mut violations = list_violations(&failed, &checked.filter_map(list_ids).collect_vec());
         let preexisting = list_violations(
             &intact,

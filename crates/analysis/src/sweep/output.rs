@@ -122,10 +122,8 @@ impl SweepOutput {
             Reverse((impact.is_worse(), severity, impact.kept_count))
         });
         for limit in &reporter.limits {
-            let count = unjudged_arcs
-                .iter()
-                .filter(|&&arc| limit.is_router_checked[network.get_receiver(arc) as usize])
-                .count();
+            let count =
+                unjudged_arcs.iter().filter(|&&arc| limit.is_router_checked[network.get_receiver(arc).index()]).count();
             if let Some(result) = results.iter_mut().find(|result| count > 0 && result.line == limit.line) {
                 result.is_partial = true;
                 result.warning =
@@ -264,7 +262,7 @@ impl Reporter<'_> {
                 let exceeds = |other: Option<f64>| utilization > other.map(|other| other + UTILIZATION_TOLERANCE);
                 exceeds(evaluator.get_utilization(&LoadChange::default(), arc))
                     && utilization > Some(limit.value)
-                    && limit.is_router_checked[self.network.get_receiver(arc) as usize]
+                    && limit.is_router_checked[self.network.get_receiver(arc).index()]
                     && exceeds(
                         base.as_ref().and_then(|base| base.get_utilization(&changes[BASE], base.find_own_arc(arc)?)),
                     )

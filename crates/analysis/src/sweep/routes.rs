@@ -79,7 +79,7 @@ pub(super) fn count_differences([side, base]: [&FailedSide; 2], group: &Group, o
         .collect_vec();
     for (index, check) in side.intact.index.checks.items.iter().enumerate().take_while(|_| !pairs.is_empty()) {
         let Some(prefixes) = check.get_exempt_prefixes().and(group.checked_prefixes[index]) else { continue };
-        let mut violators = pairs.iter().filter(|routers| check.is_router_checked[routers[1] as usize]);
+        let mut violators = pairs.iter().filter(|routers| check.is_router_checked[routers[1].index()]);
         let Some(routers) = violators.next() else { continue };
         let route = (prefixes.lowest, side.intact.network().get_router_name(routers[1]));
         output.violations.get_counters(index).new.refused.add_routes(

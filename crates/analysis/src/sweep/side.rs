@@ -44,7 +44,7 @@ impl Side {
                     .find_router(networks[index].get_router_name(router))
                     .filter(|&router| other.is_router_live(router))
             };
-            let routers = 0..networks[index].router_count() as RouterId;
+            let routers = networks[index].list_routers();
             Self { index: network_index.clone(), classes, counterparts: routers.map(find_counterpart).collect() }
         };
         versions.iter().enumerate().map(create_side).collect()
@@ -55,7 +55,7 @@ impl Side {
     }
 
     pub(super) fn find_counterpart(&self, router: RouterId) -> Option<RouterId> {
-        self.counterparts[router as usize]
+        self.counterparts[router.index()]
     }
 
     /// Returns the forwarding with no failure.

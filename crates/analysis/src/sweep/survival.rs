@@ -147,8 +147,8 @@ impl<'a> SurvivalChecker<'a> {
         let is_used = |&&index: &&usize| batch.iter().any(|group| group.checked_prefixes[index].is_some());
         let checks =
             self.check_indexes.iter().filter(is_used).map(|&index| &intact.index.checks.items[index]).collect_vec();
-        let is_checked = |&router: &RouterId| checks.iter().any(|check| check.is_router_checked[router as usize]);
-        let watched = (0..intact.network().router_count() as RouterId).filter(is_checked).collect_vec();
+        let is_checked = |&router: &RouterId| checks.iter().any(|check| check.is_router_checked[router.index()]);
+        let watched = intact.network().list_routers().filter(is_checked).collect_vec();
         let mut side = FailedSide::for_routers(intact, classes, failures, Some(&watched));
         let outages = self.find_outages(batch, self.list_stops(&mut side, batch));
         let mut outputs = AssertionOutputs::default();
@@ -218,7 +218,7 @@ impl<'a> SurvivalChecker<'a> {
                                 inventory_deliveries
                                     .entry(group_index)
                                     .or_insert_with(|| self.list_inventory_deliveries(group))
-                                    .contains(router as usize)
+                                    .contains(router.index())
                             };
                             base.is_router_live(router)
                                 && if was_delivered {
@@ -268,8 +268,9 @@ impl<'a> SurvivalChecker<'a> {
         let forwardings =
             matches.iter().map(|&id| classes.get_class(id)).unique().map(|class| classes.get_forwarding(class, true));
         let forwardings = forwardings.collect_vec();
-        let is_delivered =
-            |&router: &usize| forwardings.iter().all(|forwarding| forwarding.delivers_from(router as RouterId));
+        let is_delivered = |&router: &usize| {
+            forwardings.iter().all(|forwarding| forwarding.delivers_from(RouterId::from_index(router)))
+        };
         (0..network.router_count()).filter(is_delivered).collect()
     }
 
@@ -279,8 +280,8 @@ impl<'a> SurvivalChecker<'a> {
             return Vec::new();
         }
         let checks = self.check_indexes.iter().filter(|&&index| group.checked_prefixes[index].is_some());
-        let is_checked = |router| {
-            checks.clone().any(|&index| side.intact.index.checks.items[index].is_router_checked[router as usize])
+        let is_checked = |router: RouterId| {
+            checks.clone().any(|&index| side.intact.index.checks.items[index].is_router_checked[router.index()])
         };
         let mut routers = match tracker.locate_class(group.class) {
             Some(_) => tracker.list_affected_routers(group.class).collect_vec(),
@@ -304,9 +305,10 @@ impl<'a> SurvivalChecker<'a> {
     fn removes_redundant_origin(&self, group: &Group, case_index: usize) -> bool {
         let ([side, base], Some(base_class)) = (self.sides, group.base_class) else { return false };
         let (owner, old) = (side.get_forwarding(group.class).owner, base.get_forwarding(base_class));
-        let owner = owner
-            .iter()
-            .map(|&origin| Origin { router: side.find_counterpart(origin.router).unwrap_or(RouterId::MAX), ..origin });
+        let owner = owner.iter().map(|&origin| Origin {
+            router: side.find_counterpart(origin.router).unwrap_or(RouterId(u32::MAX)),
+            ..origin
+        });
         // A prefix that is added or removed may transfer its addresses to another owner.
         let has_same_owner = group.members[0].pair.destinations.iter().all(Option::is_some)
             || (old.is_assigned && owner.clone().any(|origin| origin.belongs_to(old.owner)));
@@ -358,10 +360,10 @@ impl<'a> SurvivalChecker<'a> {
                 continue;
             }
             let routers =
-                routers.iter().copied().filter(|&router| checks.items[index].is_router_checked[router as usize]);
+                routers.iter().copied().filter(|&router| checks.items[index].is_router_checked[router.index()]);
             let routers = routers.filter(|&router| {
                 let is_selected =
-                    |id: RouterId| self.sides[BASE].index.checks.items[index].is_router_checked[id as usize];
+                    |id: RouterId| self.sides[BASE].index.checks.items[index].is_router_checked[id.index()];
                 side.intact.find_counterpart(router).is_some_and(is_selected) == was_selected
             });
             let (violations, mut counter) = (routers.map(Violation::new).collect_vec(), FindingCounter::default());

@@ -65,7 +65,7 @@ impl BatchTraffic {
                 senders.chain([flow.router]).map(move |router| (router, index))
             });
             let visits = visits.sorted_unstable().collect_vec();
-            let visited_routers = visits.iter().rev().map(|&(router, _)| router as usize).collect();
+            let visited_routers = visits.iter().rev().map(|&(router, _)| router.index()).collect();
             (!flows.is_empty()).then_some(GroupFlows { group_index, class, flows, visits, visited_routers })
         };
         let groups = batch.iter().enumerate().filter_map(list_flows).collect();
@@ -88,7 +88,7 @@ impl BatchTraffic {
         };
         for &GroupFlows { group_index, class, ref flows, ref visits, ref visited_routers } in &self.groups {
             let routers = side.list_changed_routers(class);
-            routers.filter(|&router| visited_routers.contains(router as usize)).for_each(|router| {
+            routers.filter(|&router| visited_routers.contains(router.index())).for_each(|router| {
                 let visits = &visits[visits.partition_point(|visit| visit.0 < router)..];
                 indexes.extend(visits.iter().take_while(|visit| visit.0 == router).map(|&(_, index)| index));
             });

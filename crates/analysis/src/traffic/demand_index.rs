@@ -57,7 +57,7 @@ impl DemandIndex {
         let mut offsets = vec![0; tree.parents.len() + 1];
         shares.iter().for_each(|&(index, _)| offsets[index + 1] += 1);
         (1..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);
-        let names = (0..source.router_count() as RouterId).map(|router| source.get_router_name(router));
+        let names = source.list_routers().map(|router| source.get_router_name(router));
         let rows = (0..demands.targets().len()).flat_map(|index| demands.get_demands(index));
         Some(Self {
             source: source.clone(),
@@ -74,7 +74,7 @@ impl DemandIndex {
         let demands = self.source.demands().expect("the source has demands");
         self.shares[self.offsets[index] as usize..self.offsets[index + 1] as usize].iter().flat_map(move |share| {
             demands.get_demands(share.target_index as usize).iter().filter_map(move |demand| {
-                let router = self.router_ids[demand.router as usize]?;
+                let router = self.router_ids[demand.router.index()]?;
                 Some((share.target_index, Demand { router, rate: share.divide_rate(demand.rate) }))
             })
         })

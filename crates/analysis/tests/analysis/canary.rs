@@ -51,7 +51,7 @@ fn three_versions_equal_one_policy_with_guarded_rules() {
 #[test]
 fn renumbering_a_version_changes_no_route() {
     let network = generate_files(2).files.parse().unwrap();
-    let names: Vec<_> = (0..network.router_count() as u32).map(|router| network.get_router_name(router)).collect();
+    let names: Vec<_> = network.list_routers().map(|router| network.get_router_name(router)).collect();
     let (destinations, mut policy_count) = (Vec::from_iter(network.list_destinations()), 0);
     for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/policies/accepted")).unwrap() {
         let Some(path) = Some(entry.unwrap().path()).filter(|path| path.extension().is_some_and(|text| text == "mr"))

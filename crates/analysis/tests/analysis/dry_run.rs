@@ -1,6 +1,6 @@
 use crate::support::*;
 use metaroute_analysis::*;
-use metaroute_network::{EventScript, Network, ScriptLineKind};
+use metaroute_network::{EventScript, Network, RouterId, ScriptLineKind};
 
 #[test]
 fn report_does_not_depend_on_the_slice_count() {
@@ -23,7 +23,7 @@ fn report_does_not_depend_on_the_slice_count() {
 #[test]
 fn report_does_not_depend_on_the_slice_count_if_events_join_the_classes_of_several_slices() {
     let mut network = generate_files(1).files.parse().unwrap();
-    let router = network.get_router_name(0).to_owned();
+    let router = network.get_router_name(RouterId(0)).to_owned();
     let moved = network.prefixes().iter().step_by(3).map(ToString::to_string).collect::<Vec<_>>();
     moved.iter().for_each(|prefix| network.apply(&format!("withdraw {prefix}").parse().unwrap()).unwrap());
     for prefix in moved.into_iter().chain((0..9).map(|index| format!("9.0.{index}.0/24"))) {

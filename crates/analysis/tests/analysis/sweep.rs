@@ -26,7 +26,7 @@ fn list_failed_networks(files: &NetworkFiles) -> Vec<(FailureKind, String, Netwo
             NetworkFiles { links, ..files.clone() }.parse().unwrap(),
         )
     });
-    let names = (0..network.router_count() as u32).map(|router| network.get_router_name(router));
+    let names = network.list_routers().map(|router| network.get_router_name(router));
     let routers = names.clone().map(|name| (FailureKind::Router, name.to_owned(), crash_routers(&[name])));
     let regions = names.into_group_map_by(|name| get_region(&network, name)).into_iter();
     let regions = regions.map(|(region, names)| (FailureKind::Region, region.to_owned(), crash_routers(&names)));

@@ -235,6 +235,6 @@ pub(super) fn compute_placement(
 ) -> Placement {
     tracing::info!(router_count = network.router_count(), shard_count = shards.len(), "placing routers");
     Placement::compute_with_recipients(&Topology::from(network), shards, is_recipient, |router| {
-        Some(current?.placement.owners[current?.network.find_router(network.get_router_name(router))? as usize])
+        Some(current?.placement.owners[current?.network.find_router(network.get_router_name(router))?.index()])
     })
 }

@@ -15,6 +15,7 @@ use metaroute_consensus::{
     BackupOrigin, CommitEvidence, DATABASE_FILE_NAME, DISCARDED_VERSIONS_KEY, HistorySummary, Record, StoredHistory,
     WorkerAddresses, decide_commit, find_legacy_cluster_id, has_backup_content, summarize_backup, verify_backup,
 };
+use metaroute_network::RouterId;
 use metaroute_protocol::{
     Blob, Bytes, ControllerId, LogPosition, NetworkCache, Placement, Timestamp, Topology, Verdict, VerdictState,
     WorkerId,
@@ -343,7 +344,7 @@ pub(super) fn add_later_workers(
     let active = &mut state.manifest.as_mut().context("the restored state has no version")?.configuration;
     let network = NetworkCache::default().load_network(&active.network, &state.blobs)?;
     let previous: Placement = state.blobs.decode(active.placement)?;
-    let get_previous_owner = |router: u32| previous.owners.get(router as usize).copied();
+    let get_previous_owner = |router: RouterId| previous.owners.get(router.index()).copied();
     let shards = state.fleet.list_candidate_shards(Some(&previous), new_ids.into_iter(), state.workers.len());
     let placement = Placement::compute(&Topology::from(&network), &shards, get_previous_owner);
     active.placement = state.blobs.insert(Blob::encode(&placement));

@@ -29,7 +29,7 @@ impl SlotTable for Vec<Arc<Table>> {
     fn list_slots(&self, router: RouterId, mut lanes: LaneMask, slots: &mut Vec<SlotLanes>) {
         // Independent loads overlap their cache misses.
         let mut row = [PROHIBITED_SLOT; LANE_COUNT];
-        iterate_lanes(lanes).for_each(|lane| row[lane] = self[lane].get_slot(router as usize));
+        iterate_lanes(lanes).for_each(|lane| row[lane] = self[lane].get_slot(router.index()));
         while let Some(&slot) = row.get(lanes.trailing_zeros() as usize) {
             let matching =
                 lanes & (0..LANE_COUNT).fold(0, |mask, lane| mask | LaneMask::from(row[lane] == slot) << lane);

@@ -26,8 +26,8 @@ pub(crate) type Candidate = (NodeIndex, u32, LaneMask);
 /// What the audit of a repair found in each lane.
 #[derive(Default)]
 pub(crate) struct Outcome {
-    /// The routers whose slot differs from the table's, with the new slot.
-    pub(crate) patches: [Vec<(RouterId, u32)>; LANE_COUNT],
+    /// The indexes of the routers whose slot differs from the table's, with the new slot.
+    pub(crate) patches: [Vec<(u32, u32)>; LANE_COUNT],
     pub(crate) violations: [Vec<(RouterId, ViolationKind)>; LANE_COUNT],
 }
 
@@ -46,7 +46,7 @@ impl Block {
         self.load_overlay((model, graph), (classes, class_ids), Arc::new(tables), budget);
         for (lane, outdated) in outdated.iter().enumerate() {
             for &(router, slot) in &outdated.changed_slots {
-                let is_selected = outdated.table.get_slot(router as usize) == slot;
+                let is_selected = outdated.table.get_slot(router.index()) == slot;
                 self.request_withdrawal(graph.get_node(router), LaneMask::from(is_selected) << lane);
                 self.request_reselection(graph.get_node(router), 1 << lane);
             }
@@ -150,7 +150,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             let old_slots = self.simd.mask_and_add(&old[self.last_key_index()], self.slot_mask, 0);
             let slots = self.simd.mask_and_add(&new[self.last_key_index()], self.slot_mask, 0);
             for lane in iterate_lanes(lanes & !self.simd.compare_equal(&old_slots, &slots)) {
-                outcome.patches[lane].push((self.graph.routers[node as usize], slots.0[lane] as u32));
+                outcome.patches[lane].push((self.graph.routers[node as usize].0, slots.0[lane] as u32));
             }
             if lanes & !status.expanded != 0 {
                 self.expand_node(overlay, (routes, scratch), node, lanes);

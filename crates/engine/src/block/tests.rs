@@ -44,7 +44,7 @@ fn audit_corrupt_word(router: RouterId, index: usize, corrupt: impl Fn(u64) -> u
     let model = create_triangle();
     let results = InstructionSet::list_supported().iter().map(|&instruction_set| {
         let mut block = converge_first_block(&model, instruction_set);
-        let word = &mut block.get_routes_mut(&model, router)[index].0[0];
+        let word = &mut block.get_routes_mut(&model, router.0)[index].0[0];
         *word = corrupt(*word);
         block.audit(&model, model.full_graph()).remove(0).violations
     });
@@ -55,7 +55,7 @@ fn corrupt_slot(model: &Model, router: RouterId, slot: u32) -> Table {
     let mut table = converge_first_block(model, InstructionSet::list_supported()[0])
         .save_tables(model, model.full_graph())
         .remove(0);
-    Arc::make_mut(&mut table.words)[0] = table.words[0] & !(0xff << (8 * router)) | u64::from(slot) << (8 * router);
+    Arc::make_mut(&mut table.words)[0] = table.words[0] & !(0xff << (8 * router.0)) | u64::from(slot) << (8 * router.0);
     table
 }
 
@@ -68,49 +68,49 @@ fn audit_corrupt_slot(router: RouterId, slot: u32) -> Vec<(RouterId, ViolationKi
 
 #[test]
 fn audit_accepts_converged_routes() {
-    assert_eq!(audit_corrupt_word(4, 0, |key| key), []);
-    assert_eq!(audit_corrupt_slot(4, FIRST_ARC_SLOT), []);
+    assert_eq!(audit_corrupt_word(RouterId(4), 0, |key| key), []);
+    assert_eq!(audit_corrupt_slot(RouterId(4), FIRST_ARC_SLOT), []);
 }
 
 #[test]
 fn audit_finds_a_selection_that_is_not_best() {
-    assert_eq!(audit_corrupt_slot(2, FIRST_ARC_SLOT + 1), [(2, ViolationKind::NotBest)]);
+    assert_eq!(audit_corrupt_slot(RouterId(2), FIRST_ARC_SLOT + 1), [(RouterId(2), ViolationKind::NotBest)]);
 }
 
 #[test]
 fn audit_finds_a_missing_route() {
-    assert_eq!(audit_corrupt_word(4, 0, |_| PROHIBITED_KEY), [(4, ViolationKind::NotBest)]);
+    assert_eq!(audit_corrupt_word(RouterId(4), 0, |_| PROHIBITED_KEY), [(RouterId(4), ViolationKind::NotBest)]);
 }
 
 #[test]
 fn audit_finds_a_wrong_rank_or_tag() {
     let one_hop = create_triangle().layout.slot_mask + 1;
-    assert_eq!(audit_corrupt_word(4, 0, |key| key - one_hop), [(4, ViolationKind::WrongExtension)]);
-    assert_eq!(audit_corrupt_word(4, 1, |tags| tags ^ 1), [(4, ViolationKind::WrongExtension)]);
+    assert_eq!(audit_corrupt_word(RouterId(4), 0, |key| key - one_hop), [(RouterId(4), ViolationKind::WrongExtension)]);
+    assert_eq!(audit_corrupt_word(RouterId(4), 1, |tags| tags ^ 1), [(RouterId(4), ViolationKind::WrongExtension)]);
 }
 
 #[test]
 fn audit_finds_a_stale_path() {
     assert_eq!(
-        audit_corrupt_slot(3, PROHIBITED_SLOT),
-        [(3, ViolationKind::NotBest), (4, ViolationKind::WrongExtension)]
+        audit_corrupt_slot(RouterId(3), PROHIBITED_SLOT),
+        [(RouterId(3), ViolationKind::NotBest), (RouterId(4), ViolationKind::WrongExtension)]
     );
-    assert_eq!(audit_corrupt_slot(4, ORIGINATED_SLOT), [(4, ViolationKind::WrongExtension)]);
+    assert_eq!(audit_corrupt_slot(RouterId(4), ORIGINATED_SLOT), [(RouterId(4), ViolationKind::WrongExtension)]);
 }
 
 #[test]
 fn audit_finds_a_forwarding_loop() {
-    let expected = [(3, ViolationKind::ForwardingLoop), (4, ViolationKind::ForwardingLoop)];
-    assert_eq!(audit_corrupt_slot(3, FIRST_ARC_SLOT + 1), expected);
+    let expected = [(RouterId(3), ViolationKind::ForwardingLoop), (RouterId(4), ViolationKind::ForwardingLoop)];
+    assert_eq!(audit_corrupt_slot(RouterId(3), FIRST_ARC_SLOT + 1), expected);
 }
 
 #[test]
 fn recheck_finds_a_selection_that_is_not_best() {
     let model = create_triangle();
-    assert_eq!(recheck_table(&model, 0, &corrupt_slot(&model, 2, FIRST_ARC_SLOT), 1), []);
+    assert_eq!(recheck_table(&model, 0, &corrupt_slot(&model, RouterId(2), FIRST_ARC_SLOT), 1), []);
     assert_eq!(
-        recheck_table(&model, 0, &corrupt_slot(&model, 2, FIRST_ARC_SLOT + 1), 1),
-        [(2, ViolationKind::NotBest)]
+        recheck_table(&model, 0, &corrupt_slot(&model, RouterId(2), FIRST_ARC_SLOT + 1), 1),
+        [(RouterId(2), ViolationKind::NotBest)]
     );
 }
 
@@ -151,7 +151,7 @@ fn a_received_set_gets_no_new_id_if_no_link_changes_sets() {
     let model = model.unwrap();
     assert!(!model.layout.changes_interned_sets);
     let (block, node) =
-        (converge_first_block(&model, InstructionSet::list_supported()[0]), model.full_graph().get_node(0));
+        (converge_first_block(&model, InstructionSet::list_supported()[0]), model.full_graph().get_node(RouterId(0)));
     let (mut references, mut bytes, lanes) = (WeightReferences::default(), Vec::new(), block.used_lanes());
     references.reset(&model);
     block.encode_weights(&model, (node, lanes), &mut references, &mut bytes);

@@ -72,7 +72,7 @@ impl Classes {
                 let live =
                     network.get_originations(destination).iter().filter(|entry| network.is_router_live(entry.router));
                 distinct_origins.intern_tuple(
-                    live.map(|entry| u64::from(entry.router) << 32 | u64::from(profiles[entry.profile as usize])),
+                    live.map(|entry| u64::from(entry.router.0) << 32 | u64::from(profiles[entry.profile as usize])),
                 )
             });
             (origins, (signature, destination))

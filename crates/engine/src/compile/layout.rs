@@ -58,7 +58,7 @@ pub(crate) struct KeyMasks {
 impl Layout {
     pub(crate) fn new(registers: Vec<Register>, network: &Network, functions: &Functions) -> Self {
         let members = (0..registers.len()).map(|id| Members::new(id, network, functions)).collect_vec();
-        let routers = 0..network.router_count() as u32;
+        let routers = network.list_routers();
         let max_degree = routers.map(|router| network.get_incoming_arcs(router).len()).max().unwrap_or(0);
         let build_keys = |is_compressed| {
             let parts = izip!(&registers, &functions.origin_ranges, &functions.parts, &members);

@@ -71,7 +71,8 @@ fn list_repeatable_members<'a>(
     functions: &'a Functions,
 ) -> HashSet<&'a Member> {
     let originated = functions.origin_ranges[register].members.iter();
-    let mut member_ends: HashMap<_, _> = originated.map(|(member, &router)| (member, [router, None])).collect();
+    let mut member_ends: HashMap<_, _> =
+        originated.map(|(member, &router)| (member, [router.map(RouterId), None])).collect();
     let (part, mut repeatable) = (&functions.parts[register], HashSet::default());
     let mut statement_ends = vec![None; part.statements.len()];
     for (arc, &id) in network.list_arcs().zip(&part.ids) {

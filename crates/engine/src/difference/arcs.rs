@@ -89,9 +89,9 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
     let is_candidate = find_candidate_arcs(change, new);
     let mut has_candidate = vec![false; new.network().router_count()];
     for arc in is_candidate.iter().positions(|&is_candidate| is_candidate) {
-        has_candidate[new.network().get_receiver(ArcId::from_index(arc)) as usize] = true;
+        has_candidate[new.network().get_receiver(ArcId::from_index(arc)).index()] = true;
     }
-    for receiver in has_candidate.into_iter().positions(|has_candidate| has_candidate).map(|index| index as RouterId) {
+    for receiver in has_candidate.into_iter().positions(|has_candidate| has_candidate).map(RouterId::from_index) {
         budget.charge_nodes(0)?;
         let slots = (FIRST_ARC_SLOT..).zip(new.network().get_incoming_arcs(receiver));
         for (slot, &arc) in slots.filter(|&(_, &arc)| is_candidate[arc.index()]) {

@@ -113,7 +113,7 @@ impl<'a> Difference<'a> {
             let &ArcChange { receiver, slot, is_usable, .. } = change;
             is_usable
                 || table
-                    .is_none_or(|table| table.get_slot(receiver as usize) == slot || table.is_tied_slot(receiver, slot))
+                    .is_none_or(|table| table.get_slot(receiver.index()) == slot || table.is_tied_slot(receiver, slot))
         };
         self.get_open_guards(class).iter().flat_map(|&guard| &self.arcs.guards[guard as usize].changes).any(is_relevant)
     }

@@ -20,8 +20,7 @@ pub(crate) type ForwardingTree = Vec<Option<RouterId>>;
 
 /// Returns one group in breadth-first order, for converging the samples.
 pub(crate) fn order_by_topology(network: &Network) -> Vec<RouterId> {
-    let roots = (0..network.router_count() as RouterId)
-        .sorted_by_key(|&router| Reverse(network.get_incoming_arcs(router).len()));
+    let roots = network.list_routers().sorted_by_key(|&router| Reverse(network.get_incoming_arcs(router).len()));
     list_components(network, roots, |_, _| true).concat()
 }
 
@@ -34,15 +33,15 @@ pub(super) fn learn_groups(
 ) -> Vec<Vec<RouterId>> {
     let (mut loads, mut depths) = (vec![0; is_included.len()], vec![0; is_included.len()]);
     trees.iter().for_each(|tree| add_tree_statistics(tree, &mut loads, &mut depths));
-    let mut next_hops = vec![[RouterId::MAX; SAMPLE_COUNT]; is_included.len()];
+    let mut next_hops = vec![[RouterId(u32::MAX); SAMPLE_COUNT]; is_included.len()];
     for (index, tree) in trees.iter().enumerate() {
-        next_hops.iter_mut().zip(tree).for_each(|(hops, hop)| hops[index] = hop.unwrap_or(RouterId::MAX));
+        next_hops.iter_mut().zip(tree).for_each(|(hops, hop)| hops[index] = hop.unwrap_or(RouterId(u32::MAX)));
     }
-    let count_forwards = |from: RouterId, to| next_hops[from as usize].iter().filter(|&&hop| hop == to).count();
+    let count_forwards = |from: RouterId, to| next_hops[from.index()].iter().filter(|&&hop| hop == to).count();
     let count_uses = |left, right| count_forwards(left, right) + count_forwards(right, left);
     let split_routers = |transit_load: u32| {
         let is_transit = loads.iter().map(|&load| load > transit_load * trees.len() as u32).collect_vec();
-        let is_inner = |router: RouterId| is_included[router as usize] && !is_transit[router as usize];
+        let is_inner = |router: RouterId| is_included[router.index()] && !is_transit[router.index()];
         let roots = routers.iter().copied().filter(|&router| is_inner(router));
         // Groups that unused links connect stay next to each other in memory.
         let areas = list_components(network, roots, |_, neighbor| is_inner(neighbor));
@@ -60,9 +59,9 @@ pub(super) fn learn_groups(
     if has_group_over(&groups, MAX_GROUP_SIZE.max(routers.len() / 2)) {
         (groups, is_transit) = (vec![routers.to_vec()], vec![false; is_included.len()]);
     }
-    groups.iter_mut().for_each(|group| group.sort_by_key(|&router| depths[router as usize]));
-    let transit_routers = routers.iter().copied().filter(|&router| is_transit[router as usize]);
-    let roots = transit_routers.sorted_by_key(|&router| loads[router as usize]).collect();
+    groups.iter_mut().for_each(|group| group.sort_by_key(|&router| depths[router.index()]));
+    let transit_routers = routers.iter().copied().filter(|&router| is_transit[router.index()]);
+    let roots = transit_routers.sorted_by_key(|&router| loads[router.index()]).collect();
     groups.push(order_depth_first(network, roots, is_transit, count_uses));
     groups
 }
@@ -77,9 +76,9 @@ fn order_depth_first(
 ) -> Vec<RouterId> {
     let mut order = Vec::new();
     while let Some(router) = stack.pop() {
-        if std::mem::take(&mut is_pending[router as usize]) {
+        if std::mem::take(&mut is_pending[router.index()]) {
             order.push(router);
-            let neighbors = list_neighbors(network, router).filter(|&neighbor| is_pending[neighbor as usize]);
+            let neighbors = list_neighbors(network, router).filter(|&neighbor| is_pending[neighbor.index()]);
             let links = neighbors.map(|neighbor| (count_uses(router, neighbor), neighbor));
             stack.extend(links.filter(|&(count, _)| count >= MIN_USE_COUNT).sorted().map(|(_, neighbor)| neighbor));
         }
@@ -98,13 +97,13 @@ fn list_components(
     is_connected: impl Fn(RouterId, RouterId) -> bool,
 ) -> Vec<Vec<RouterId>> {
     let mut is_visited = vec![false; network.router_count()];
-    let search_from = |root| {
-        let mut component = (!std::mem::replace(&mut is_visited[root as usize], true)).then(|| vec![root])?;
+    let search_from = |root: RouterId| {
+        let mut component = (!std::mem::replace(&mut is_visited[root.index()], true)).then(|| vec![root])?;
         let mut index = 0;
         while let Some(&router) = component.get(index) {
             for neighbor in list_neighbors(network, router) {
-                if !is_visited[neighbor as usize] && is_connected(router, neighbor) {
-                    is_visited[neighbor as usize] = true;
+                if !is_visited[neighbor.index()] && is_connected(router, neighbor) {
+                    is_visited[neighbor.index()] = true;
                     component.push(neighbor);
                 }
             }
@@ -121,7 +120,7 @@ pub(crate) fn compute_mean_loads(network: &Network, trees: &[ForwardingTree]) ->
         (trees.iter().map(|tree| compute_subtree_sizes(tree).0).collect_vec(), vec![0; network.arc_count()]);
     for router in 0..network.router_count() {
         let subtrees = trees.iter().zip(&sizes).map(|(tree, sizes)| (tree[router], sizes[router])).collect_vec();
-        for &arc in network.get_incoming_arcs(router as RouterId) {
+        for &arc in network.get_incoming_arcs(RouterId::from_index(router)) {
             let sender = Some(network.get_sender(arc));
             sums[arc.index()] = subtrees.iter().map(|&(next_hop, size)| u32::from(next_hop == sender) * size).sum();
         }
@@ -132,12 +131,12 @@ pub(crate) fn compute_mean_loads(network: &Network, trees: &[ForwardingTree]) ->
 /// Returns the size of each router's subtree, and the routers in an order in which each precedes its next hop.
 fn compute_subtree_sizes(tree: &ForwardingTree) -> (Vec<u32>, Vec<usize>) {
     let mut child_counts = vec![0u32; tree.len()];
-    tree.iter().flatten().for_each(|&parent| child_counts[parent as usize] += 1);
+    tree.iter().flatten().for_each(|&parent| child_counts[parent.index()] += 1);
     let mut leaves_first = child_counts.iter().positions(|&count| count == 0).collect_vec();
     let (mut sizes, mut index) = (vec![1u32; tree.len()], 0);
     while let Some(&router) = leaves_first.get(index) {
         index += 1;
-        if let Some(parent) = tree[router].map(|parent| parent as usize) {
+        if let Some(parent) = tree[router].map(|parent| parent.index()) {
             sizes[parent] += sizes[router];
             child_counts[parent] -= 1;
             leaves_first.extend((child_counts[parent] == 0).then_some(parent));
@@ -151,7 +150,7 @@ fn add_tree_statistics(tree: &ForwardingTree, loads: &mut [u32], depths: &mut [u
     let ((sizes, leaves_first), mut lengths) = (compute_subtree_sizes(tree), vec![0; tree.len()]);
     for &router in leaves_first.iter().rev() {
         loads[router] += sizes[router].min(MAX_TREE_LOAD);
-        lengths[router] = tree[router].map_or(0, |parent| lengths[parent as usize] + 1);
+        lengths[router] = tree[router].map_or(0, |parent| lengths[parent.index()] + 1);
         depths[router] += lengths[router];
     }
 }

@@ -31,10 +31,10 @@ impl Schedule {
         dense_arcs: Vec<[RouterId; 2]>,
     ) -> Self {
         let (levels, mut is_inner) = (levels::find_levels(&routers, dense_arcs), vec![true; routers.len()]);
-        levels.iter().flatten().for_each(|&router| is_inner[router as usize] = false);
-        routers.retain(|&router| is_inner[router as usize]);
+        levels.iter().flatten().for_each(|&router| is_inner[router.index()] = false);
+        routers.retain(|&router| is_inner[router.index()]);
         for (router, next_hop) in trees.iter_mut().flat_map(|tree| tree.iter_mut().enumerate()) {
-            next_hop.take_if(|next_hop| !is_inner[router] || !is_inner[*next_hop as usize]);
+            next_hop.take_if(|next_hop| !is_inner[router] || !is_inner[next_hop.index()]);
         }
         let (mut groups, level_count) = (groups::learn_groups(network, (&routers, &is_inner), &trees), levels.len());
         let transit_index = groups.len() - 1;

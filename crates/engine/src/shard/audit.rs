@@ -135,7 +135,7 @@ impl Auditor {
         self.tracers.reset(&context.border().hops);
         let mut set_hashes = SetHashes::default();
         let checksums = compute_checksums(context, [&updated[0], &updated[1]], |router, lanes| {
-            let mut hashes = LaneHashes::new(router);
+            let mut hashes = LaneHashes::new(router.0);
             block.hash_weights(model, (graph.get_node(router), lanes), &mut set_hashes, &mut hashes);
             let paths = match context.border().find_import(router) {
                 Some(import) => imports.paths.get_row(import),
@@ -195,7 +195,8 @@ fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBl
     let outcome = open.block.audit_repair(context.model(), &context.graph, &open.candidates);
     let update_findings = |(lane, findings, patch, violations): (usize, &Findings, Vec<_>, _)| {
         let mut findings = Findings { violations, ..*findings };
-        for (router, slot) in patch {
+        for (router_index, slot) in patch {
+            let router = RouterId(router_index);
             let old_slot = StoredLane { block: previous, lane }.get_slot(router);
             findings.replace_slot(context.model().network(), router, [old_slot, slot]);
         }

@@ -32,7 +32,7 @@ impl BlockOrder {
         (0..).zip(routers).for_each(|(rank, router)| router_ranks[router] = rank);
         let area_size = owners.len().div_ceil(AREA_COUNT) as u32;
         let create_key = |destination: DestinationId| {
-            let get_rank = |origination: &metaroute_network::Origination| router_ranks[origination.router as usize];
+            let get_rank = |origination: &metaroute_network::Origination| router_ranks[origination.router.index()];
             let mut ranks: SmallVec<[u32; 6]> = network.get_originations(destination).iter().map(get_rank).collect();
             ranks.sort_unstable();
             let areas = [0, 1, 2].map(|index| ranks.get(index).map_or(0, |rank| (rank / area_size) as u8));

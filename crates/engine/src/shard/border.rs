@@ -37,10 +37,11 @@ pub(super) struct Border {
 impl Border {
     pub(super) fn new(network: &Network, owners: Arc<[ShardId]>, local: ShardId) -> Self {
         let list_other_owners = |router: RouterId| {
-            let senders = network.get_incoming_arcs(router).iter().map(|&arc| owners[network.get_sender(arc) as usize]);
-            senders.filter(|&owner| owner != owners[router as usize]).sorted_unstable().dedup()
+            let senders = network.get_incoming_arcs(router).iter().map(|&arc| owners[network.get_sender(arc).index()]);
+            senders.filter(|&owner| owner != owners[router.index()]).sorted_unstable().dedup()
         };
-        let (routers, is_hosted) = (0..owners.len() as RouterId, |router: RouterId| owners[router as usize] == local);
+        let (routers, is_hosted) =
+            (RouterId::list_first(owners.len()), |router: RouterId| owners[router.index()] == local);
         let hosted = routers.clone().filter(|&router| is_hosted(router));
         let peers = hosted.flat_map(list_other_owners).sorted_unstable().dedup().collect_vec();
         let (mut imports, mut exports, mut starts) = (Vec::new(), Vec::new(), vec![[0; 2]]);
@@ -49,7 +50,7 @@ impl Border {
             if is_hosted(router) {
                 exports.extend(list_other_owners(router).map(create_advertiser));
             } else if list_other_owners(router).contains(&local) {
-                imports.push(create_advertiser(owners[router as usize]));
+                imports.push(create_advertiser(owners[router.index()]));
             }
             starts.push([imports.len() as u32, exports.len() as u32]);
         }
@@ -60,18 +61,17 @@ impl Border {
 
     #[inline]
     pub(super) fn find_import(&self, router: RouterId) -> Option<usize> {
-        let [[start, _], [end, _]] = *self.starts.get(router as usize..)?.first_chunk()?;
+        let [[start, _], [end, _]] = *self.starts.get(router.index()..)?.first_chunk()?;
         (start < end).then_some(start as usize)
     }
 
     #[inline]
     pub(super) fn list_exports(&self, router: RouterId) -> Range<usize> {
-        self.starts[router as usize][1] as usize..self.starts[router as usize + 1][1] as usize
+        self.starts[router.index()][1] as usize..self.starts[router.index() + 1][1] as usize
     }
 
     /// Returns the export that the arcs from `sender` to `receiver` belong to, if they leave the shard.
     pub(super) fn find_export(&self, sender: RouterId, receiver: RouterId) -> Option<usize> {
-        self.list_exports(sender)
-            .find(|&export| self.peers[self.exports[export].peer] == self.owners[receiver as usize])
+        self.list_exports(sender).find(|&export| self.peers[self.exports[export].peer] == self.owners[receiver.index()])
     }
 }

@@ -17,7 +17,7 @@ type IndexMap = Vec<Option<u32>>;
 pub(super) struct BorderMap<'a> {
     old: &'a ShardSetup,
     border: &'a Arc<Border>,
-    routers: IndexMap,
+    routers: Vec<Option<RouterId>>,
     candidates: IndexMap,
     imports: IndexMap,
     exports: IndexMap,
@@ -27,23 +27,23 @@ impl<'a> BorderMap<'a> {
     /// Returns `None` if a router is on different shards in the two setups.
     pub(super) fn new(old: &'a ShardSetup, new: &'a ShardSetup, translation: &Translation) -> Option<Self> {
         let (old_border, border) = (&*old.border, &new.border);
-        let routers: IndexMap =
-            (0..).take(old_border.owners.len()).map(|old| translation.find_new_router(old)).collect();
+        let routers: Vec<_> =
+            RouterId::list_first(old_border.owners.len()).map(|old| translation.find_new_router(old)).collect();
         let keeps_owner =
-            |(router, &owner): (&Option<u32>, _)| router.is_none_or(|new| border.owners[new as usize] == owner);
+            |(router, &owner): (&Option<RouterId>, _)| router.is_none_or(|new| border.owners[new.index()] == owner);
         if old_border.local != border.local || !routers.iter().zip(&*old_border.owners).all(keeps_owner) {
             return None;
         }
         let mut candidates = Vec::new();
-        for (old_router, router) in (0..).zip(&routers) {
+        for (old_router, router) in (0..).map(RouterId).zip(&routers) {
             let old_arcs = old.model.network().get_incoming_arcs(old_router).iter();
             let slots = [Some(ORIGINATED_SLOT)].into_iter().chain(old_arcs.map(|&arc| translation.find_new_slot(arc)));
             candidates.extend(slots.map(|slot| Some(border.hops.get_hop((*router)?).get_candidate(slot?) as u32)));
         }
-        let find_import = |import: &Advertiser| Some(border.find_import(routers[import.router as usize]?)? as u32);
+        let find_import = |import: &Advertiser| Some(border.find_import(routers[import.router.index()]?)? as u32);
         let find_export = |export: &Advertiser| {
             let has_peer = |&index: &usize| border.peers[border.exports[index].peer] == old_border.peers[export.peer];
-            Some(border.list_exports(routers[export.router as usize]?).find(has_peer)? as u32)
+            Some(border.list_exports(routers[export.router.index()]?).find(has_peer)? as u32)
         };
         let imports = old_border.imports.iter().map(find_import).collect();
         let exports = old_border.exports.iter().map(find_export).collect();
@@ -53,7 +53,7 @@ impl<'a> BorderMap<'a> {
     /// Lists the routers of the new network that have lost a link, once for each.
     pub(super) fn list_unlinked_routers(&self) -> impl Iterator<Item = RouterId> {
         let removed = self.candidates.iter().enumerate().filter(|(_, new)| new.is_none());
-        removed.filter_map(|(candidate, _)| self.routers[self.old.border.hops.get_receiver(candidate) as usize])
+        removed.filter_map(|(candidate, _)| self.routers[self.old.border.hops.get_receiver(candidate).index()])
     }
 
     /// Returns `block` for the new border. A route over a removed link loses its slot, and is listed too.
@@ -66,7 +66,7 @@ impl<'a> BorderMap<'a> {
                 for lane in iterate_lanes(lanes).filter(|_| hop.is_hosted) {
                     findings[lane].replace_slot(self.old.model.network(), hop.router, slots);
                 }
-                broken_routes.extend(self.routers[hop.router as usize].map(|router| (router, lanes)));
+                broken_routes.extend(self.routers[hop.router.index()].map(|router| (router, lanes)));
             }
         });
         let block = StoredBlock {

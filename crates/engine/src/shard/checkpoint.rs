@@ -34,7 +34,7 @@ impl MissingSessions {
 
     pub(super) fn contains_arc(&self, network: &Network, owners: &[ShardId], arc: ArcId) -> bool {
         !self.0.is_empty()
-            && self.contains([network.get_sender(arc), network.get_receiver(arc)].map(|router| owners[router as usize]))
+            && self.contains([network.get_sender(arc), network.get_receiver(arc)].map(|router| owners[router.index()]))
     }
 }
 

@@ -121,7 +121,7 @@ pub(super) fn trace_hosted_paths<'a>(
             block.list_slots((model, graph), graph.get_node(hop.router), lanes, slots);
         } else if let Some(import) = border.find_import(hop.router) {
             let row = imports.load_paths(stored, import, lanes);
-            with_simd!(|simd| paths.copy_lanes(simd, hop.router as usize, lanes, row));
+            with_simd!(|simd| paths.copy_lanes(simd, hop.router.index(), lanes, row));
         }
     })
 }

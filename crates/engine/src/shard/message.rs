@@ -29,14 +29,14 @@ pub(super) struct UpdateHeader {
 
 impl UpdateHeader {
     pub(super) fn encode(self, bytes: &mut Vec<u8>) {
-        write_varint(bytes, self.router);
+        write_varint(bytes, self.router.0);
         write_varint(bytes, self.withdrawn);
         bytes.put_u32_le(self.offered);
     }
 
     pub(super) fn decode(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
-            router: read_varint(bytes)?,
+            router: RouterId(read_varint(bytes)?),
             withdrawn: read_varint(bytes)?,
             offered: bytes.try_get_u32_le().ok()?,
         })

@@ -77,10 +77,10 @@ impl OpenBlock {
         if let Some(stored) = imports.stored.as_ref().filter(|_| roots.clone().next().is_some()) {
             let reweighted = stored.find_dependent_routes(roots.clone());
             for (lanes, export) in exports.reweighted.iter_mut().zip(&context.border().exports) {
-                *lanes = reweighted[export.router as usize];
+                *lanes = reweighted[export.router.index()];
             }
             let advertisements = (context.border().imports.iter().zip(&imports.advertised))
-                .map(|(import, advertised)| (import.router, advertised & reweighted[import.router as usize]))
+                .map(|(import, advertised)| (import.router, advertised & reweighted[import.router.index()]))
                 .filter(|&(_, lanes)| lanes != 0)
                 .collect_vec();
             let hosted = roots.filter(|&(router, _)| graph.find_hosted_node(router).is_some());

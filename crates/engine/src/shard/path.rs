@@ -49,15 +49,14 @@ pub(super) struct Hops {
 impl Hops {
     pub(super) fn new(network: &Network, is_hosted: impl Fn(RouterId) -> bool) -> Self {
         let (mut routers, mut arc_candidates, mut end) = (Vec::new(), vec![0; network.arc_count()], 0);
-        for router in 0..network.router_count() as RouterId {
+        for router in network.list_routers() {
             let arcs = network.get_incoming_arcs(router);
             routers.push(Hop { router, is_hosted: is_hosted(router), start: end, arc_count: arcs.len() as u32 });
             (end + 1..).zip(arcs).for_each(|(candidate, &arc)| arc_candidates[arc.index()] = candidate);
             end += 1 + arcs.len() as u32;
         }
         let list_entries = |&hop: &Hop| {
-            let create_entry =
-                |&arc| (routers[network.get_sender(arc) as usize], arc_candidates[arc.reverse().index()]);
+            let create_entry = |&arc| (routers[network.get_sender(arc).index()], arc_candidates[arc.reverse().index()]);
             [(hop, hop.start)].into_iter().chain(network.get_incoming_arcs(hop.router).iter().map(create_entry))
         };
         let (senders, reverse_candidates) = routers.iter().flat_map(list_entries).unzip();
@@ -70,7 +69,7 @@ impl Hops {
 
     #[inline]
     pub(super) fn get_hop(&self, router: RouterId) -> Hop {
-        self.routers[router as usize]
+        self.routers[router.index()]
     }
 
     /// Returns the router that has `candidate`.

@@ -32,24 +32,24 @@ impl PathHasher {
         stack.push((hops.get_hop(router), lanes, None));
         with_simd!(|_simd| while let Some((hop, lanes, slot)) = stack.pop() {
             let Some(slot) = slot else {
-                let missing = lanes & !hashed_lanes[hop.router as usize];
-                hashed_lanes[hop.router as usize] |= lanes;
+                let missing = lanes & !hashed_lanes[hop.router.index()];
+                hashed_lanes[hop.router.index()] |= lanes;
                 stored.for_each_slot(hop, missing, |slot, lanes| {
                     stack.push((hop, lanes, Some(slot)));
                     let next =
-                        hops.follow_slot(hop, slot).filter(|next| lanes & !hashed_lanes[next.router as usize] != 0);
+                        hops.follow_slot(hop, slot).filter(|next| lanes & !hashed_lanes[next.router.index()] != 0);
                     stack.extend(next.map(|next| (next, lanes, None)));
                 });
                 continue;
             };
             let term = mix_bits(hop.get_candidate(slot) as u64) as u32;
-            let source = hops.follow_slot(hop, slot).map_or([0; LANE_COUNT], |next| hashes[next.router as usize]);
-            for (lane, hash) in hashes[hop.router as usize].iter_mut().enumerate() {
+            let source = hops.follow_slot(hop, slot).map_or([0; LANE_COUNT], |next| hashes[next.router.index()]);
+            for (lane, hash) in hashes[hop.router.index()].iter_mut().enumerate() {
                 *hash = std::hint::select_unpredictable(lanes & 1 << lane != 0, source[lane].wrapping_add(term), *hash);
             }
         });
-        let mut lane_hashes = LaneHashes::new(router);
-        lane_hashes.add_word(&Word(hashes[router as usize].map(u64::from)), u64::MAX);
+        let mut lane_hashes = LaneHashes::new(router.0);
+        lane_hashes.add_word(&Word(hashes[router.index()].map(u64::from)), u64::MAX);
         lane_hashes.sum_lanes(lanes)
     }
 }

@@ -33,12 +33,12 @@ impl Remainders {
     /// Records `lanes` of `row` as the paths of `hop`. Returns the lanes in which it already has another path.
     #[inline(always)]
     fn insert_paths(&mut self, simd: impl Simd, hop: Hop, lanes: LaneMask, row: &[Word]) -> LaneMask {
-        let index = hop.router as usize;
+        let index = hop.router.index();
         let known = lanes & self.paths.get_lanes(index);
         let differing = if known == 0 { 0 } else { known & !compare_paths(simd, self.paths.get_row(index), row) };
         if known != lanes {
             self.paths.copy_lanes(simd, index, lanes & !known, row);
-            self.queue.insert(hop.router, lanes & !known);
+            self.queue.insert(hop.router.0, lanes & !known);
         }
         differing
     }
@@ -100,7 +100,7 @@ impl PathMerger {
             for (advertiser, advertised, updated) in
                 itertools::izip!(&border.imports, &imports.advertised, &imports.updated)
             {
-                self.remainders.queue.insert(advertiser.router, advertised & !updated & active_lanes & merged_lanes);
+                self.remainders.queue.insert(advertiser.router.0, advertised & !updated & active_lanes & merged_lanes);
             }
             with_simd!(|_simd| self.retain_paths(stored, &mut on_invalid));
         }
@@ -115,16 +115,17 @@ impl PathMerger {
     #[inline(always)]
     fn retain_paths(&mut self, stored: &StoredBlock, on_invalid: &mut impl FnMut(RouterId, LaneMask)) {
         let (Self { selections, retained_lanes, remainders, .. }, hops) = (self, &stored.border.hops);
-        while let Some((router, lanes)) = remainders.queue.pop() {
+        while let Some((node, lanes)) = remainders.queue.pop() {
+            let router = RouterId(node);
             let hop = hops.get_hop(router);
-            retained_lanes[router as usize] |= lanes;
+            retained_lanes[router.index()] |= lanes;
             stored.for_each_slot(hop, lanes, |slot, lanes| {
                 match hop.is_hosted {
                     true => on_invalid(router, lanes & !selections.get_mask(hop.get_candidate(slot))),
                     false => selections.add_lanes(hop.get_candidate(slot), lanes),
                 }
                 if let Some(next) = hops.follow_slot(hop, slot) {
-                    remainders.queue.insert(next.router, lanes & !retained_lanes[next.router as usize]);
+                    remainders.queue.insert(next.router.0, lanes & !retained_lanes[next.router.index()]);
                 }
             });
         }
@@ -152,9 +153,10 @@ impl PathMerger {
                 );
             }
         }
-        while let Some((router, lanes)) = remainders.queue.pop() {
+        while let Some((node, lanes)) = remainders.queue.pop() {
+            let router = RouterId(node);
             let hop = border.hops.get_hop(router);
-            let mut decided = if hop.is_hosted { LaneMask::MAX } else { retained_lanes[hop.router as usize] };
+            let mut decided = if hop.is_hosted { LaneMask::MAX } else { retained_lanes[hop.router.index()] };
             base.inspect(|base| base.for_each_slot(hop, lanes, |_, lanes| decided |= lanes));
             // Returns the lanes in which the router has `slot`.
             let mut select_slot = |slot, lanes| {
@@ -162,7 +164,7 @@ impl PathMerger {
                 let stored = base.map_or(0, |base| base.selections.get_mask(hop.get_candidate(slot)));
                 lanes & (selections.get_mask(hop.get_candidate(slot)) | stored)
             };
-            let (row, mut valid) = (remainders.paths.get_row(hop.router as usize), 0);
+            let (row, mut valid) = (remainders.paths.get_row(hop.router.index()), 0);
             let ended = lanes & compare_paths(simd, row, &ORIGIN_PATHS);
             for lane in iterate_lanes(ended) {
                 let destination = context.setup.classes.get_destinations(block.classes()[lane])[0];

@@ -51,7 +51,7 @@ impl PathTracer {
         waiting_lanes.resize(hops.routers.len(), 0);
         stack.push((hops.get_hop(router), lanes, None));
         with_simd!(|simd| while let Some((hop, lanes, slot)) = stack.pop() {
-            let index = hop.router as usize;
+            let index = hop.router.index();
             let Some(slot) = slot else {
                 // Only corrupt routes lead back to a router that waits.
                 let missing = lanes & !paths.get_lanes(index) & !waiting_lanes[index];
@@ -61,14 +61,14 @@ impl PathTracer {
                 while let Some((slot, lanes)) = slots.pop() {
                     waiting_lanes[index] |= lanes;
                     stack.push((hop, lanes, Some(slot)));
-                    let is_missing = |next: &Hop| lanes & !paths.get_lanes(next.router as usize) != 0;
+                    let is_missing = |next: &Hop| lanes & !paths.get_lanes(next.router.index()) != 0;
                     stack.extend(hops.follow_slot(hop, slot).filter(is_missing).map(|next| (next, lanes, None)));
                 }
                 continue;
             };
             let row = match hops.follow_slot(hop, slot) {
                 Some(next) => {
-                    let source = (paths.get_row(next.router as usize), lanes);
+                    let source = (paths.get_row(next.router.index()), lanes);
                     buffer.prepend_hop(simd, source, (slot - FIRST_ARC_SLOT, hop.bit_count()))
                 }
                 None => &ORIGIN_PATHS,
@@ -76,6 +76,6 @@ impl PathTracer {
             paths.copy_lanes(simd, index, lanes, row);
             waiting_lanes[index] &= !lanes;
         });
-        self.paths.get_row(router as usize)
+        self.paths.get_row(router.index())
     }
 }

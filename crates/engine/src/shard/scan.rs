@@ -107,7 +107,7 @@ mod tests {
     use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardId, ShardPlan, ShardRun, ShardSetup};
     use crate::{OpenGroup, Violation, ViolationKind};
     use itertools::Itertools;
-    use metaroute_network::{Event, GeneratorOptions, Network, generate_network};
+    use metaroute_network::{Event, GeneratorOptions, Network, RouterId, generate_network};
     use metaroute_testing::compile_policy;
     use std::sync::Arc;
 
@@ -163,7 +163,7 @@ mod tests {
         assert!(stored.selections == SparseMasks::from_dense(&[1, 0, 0, 0, 1, 0, 0, 1, 0]));
         stored.selections = SparseMasks::from_dense(&[1, 0, 0, 0, 1, 0, 0, 0, 1]);
         let violations = shard.scrub_blocks(0).totals.violations;
-        assert_eq!(violations, [Violation { kind: ViolationKind::NotBest, router: 2, destination: 0 }]);
+        assert_eq!(violations, [Violation { kind: ViolationKind::NotBest, router: RouterId(2), destination: 0 }]);
     }
 
     #[test]
@@ -186,6 +186,9 @@ mod tests {
         graph.prefilters = Prefilters::new(&filtered_model, (&graph.outgoing, 3), vec![0; network.arc_count()].into());
         let totals = run_plan(plan, None).run_audit().totals;
         assert_eq!(totals.routed_count, 2, "the prefilter must refuse the route of `c`");
-        assert_eq!(totals.violations, [Violation { kind: ViolationKind::NotBest, router: 2, destination: 0 }]);
+        assert_eq!(
+            totals.violations,
+            [Violation { kind: ViolationKind::NotBest, router: RouterId(2), destination: 0 }]
+        );
     }
 }

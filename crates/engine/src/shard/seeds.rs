@@ -181,7 +181,7 @@ fn is_narrow(difference: &Difference, class_count: usize, arc_count: usize) -> b
 impl Seeds {
     /// Returns the lanes that are no longer stable.
     pub(super) fn find_lanes(&self) -> LaneMask {
-        let routes = self.reweighted.iter().chain(&self.reselections).map(|seed| seed.1);
+        let routes = self.reweighted.iter().map(|seed| seed.1).chain(self.reselections.iter().map(|seed| seed.1));
         routes.chain(self.exports.iter().map(|seed| seed.1)).fold(0, |union, lanes| union | lanes)
     }
 

@@ -81,14 +81,15 @@ impl StoredBlock {
         let hops = &self.border.hops;
         // In breadth-first order, the lanes that reach a router by different links mostly continue together.
         let (mut dependent, mut queue) = (vec![0; hops.routers.len()], NodeLanes::new(hops.routers.len()));
-        routes.for_each(|(router, lanes)| queue.insert(router, lanes));
-        while let Some((router, lanes)) = queue.pop() {
-            let lanes = lanes & !dependent[router as usize];
-            dependent[router as usize] |= lanes;
+        routes.for_each(|(router, lanes)| queue.insert(router.0, lanes));
+        while let Some((node, lanes)) = queue.pop() {
+            let router = RouterId(node);
+            let lanes = lanes & !dependent[router.index()];
+            dependent[router.index()] |= lanes;
             for (receiver, candidate) in hops.list_receivers(hops.get_hop(router)) {
                 let selected = lanes & self.selections.get_mask(candidate);
                 if selected != 0 {
-                    queue.insert(receiver.router, selected);
+                    queue.insert(receiver.router.0, selected);
                 }
             }
         }
@@ -106,7 +107,7 @@ impl StoredBlock {
         });
         let changed = self.find_dependent_routes(new_selections.into_iter());
         for &router in routers {
-            let (hop, mut changed) = (hops.get_hop(router), changed[router as usize]);
+            let (hop, mut changed) = (hops.get_hop(router), changed[router.index()]);
             old.for_each_slot(hop, lanes, |slot, lanes| {
                 changed |= lanes & !self.selections.get_mask(hop.get_candidate(slot))
             });

@@ -105,8 +105,8 @@ pub(super) fn estimate_lane_costs(context: &Context, block: usize, base: Option<
     if let Some(BlockBase { routes, seeds, .. }) = base {
         if !seeds.reweighted.is_empty() {
             let changed = routes.find_dependent_routes(seeds.reweighted.iter().copied());
-            for &router in graph.format.routers.iter().filter(|&&router| changed[router as usize] != 0) {
-                add_arcs(network.get_incoming_arcs(router).len(), changed[router as usize]);
+            for &router in graph.format.routers.iter().filter(|&&router| changed[router.index()] != 0) {
+                add_arcs(network.get_incoming_arcs(router).len(), changed[router.index()]);
             }
         }
         // A better route is assumed to reach as many routers as usually forward through its router.

@@ -6,7 +6,7 @@ use super::{
 };
 use super::{ShardId, UpdateError};
 use crate::{Model, Selection};
-use metaroute_network::Network;
+use metaroute_network::{Network, RouterId};
 use metaroute_testing::compile_policy;
 use std::sync::Arc;
 
@@ -99,7 +99,7 @@ fn a_path_must_lead_to_an_origin() {
         message.push(path);
         let [.., mut run] = runs;
         run.run_sweep(&[(ShardId(1), &message)]).unwrap();
-        assert_eq!(run.finish().closing_audit().totals.violations[0].router, router);
+        assert_eq!(run.finish().closing_audit().totals.violations[0].router, RouterId(router));
     }
     let mut runs = start_runs();
     let message = advertise_origin(&mut runs);
@@ -115,13 +115,13 @@ fn a_router_refuses_a_path_that_contains_it() {
     let message = advertise_origin(&mut runs);
     let (_, path_through_b) = runs[2].run_sweep(&[(ShardId(1), &message)]).unwrap().remove(0);
     let (mut update, mut withdrawal) = (Vec::new(), Vec::new());
-    UpdateHeader { router: 0, withdrawn: 1, offered: 0 }.encode(&mut update);
+    UpdateHeader { router: RouterId(0), withdrawn: 1, offered: 0 }.encode(&mut update);
     write_section(&mut withdrawal, 0, &update);
 
     let [_, mut run, _] = runs;
     let messages = run.run_sweep(&[(ShardId(2), &path_through_b), (ShardId(0), &withdrawal)]).unwrap();
     let [(ShardId(2), message)] = &messages[..] else { panic!("expected one message, to shard 2: {messages:?}") };
     let header = UpdateHeader::decode(&mut read_section(&mut &message[..]).unwrap().1).unwrap();
-    assert_eq!((header.router, header.withdrawn, header.offered), (1, 1, 0));
-    assert_eq!(run.finish().get_selection(1, 0), Selection::Prohibited);
+    assert_eq!((header.router, header.withdrawn, header.offered), (RouterId(1), 1, 0));
+    assert_eq!(run.finish().get_selection(RouterId(1), 0), Selection::Prohibited);
 }

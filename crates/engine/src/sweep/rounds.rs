@@ -6,7 +6,7 @@
 use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use crate::{ClassId, Selection, Simulation};
 use foldhash::HashMap;
-use metaroute_network::{ArcId, RouterId};
+use metaroute_network::ArcId;
 use std::cmp::Reverse;
 
 /// A set of sample routers, which are spread evenly over the network.
@@ -35,8 +35,7 @@ pub(super) struct RoundPlanner {
 impl RoundPlanner {
     pub(super) fn new(simulation: &Simulation, class_ids: &[ClassId]) -> Self {
         let (network, mut arc_samples) = (simulation.model().network(), HashMap::<_, Box<[Samples; _]>>::default());
-        let routers =
-            (0..network.router_count() as RouterId).step_by(network.router_count().div_ceil(Samples::BITS as usize));
+        let routers = network.list_routers().step_by(network.router_count().div_ceil(Samples::BITS as usize));
         for ((lane, &class), (sample, router)) in
             itertools::iproduct!(class_ids.iter().enumerate(), routers.enumerate())
         {

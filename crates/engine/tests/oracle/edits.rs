@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_engine::{ShardId, Simulation, Totals};
-use metaroute_network::{GeneratorOptions, Network, generate_network};
+use metaroute_network::{GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_policy::{Sources, compile};
 use metaroute_testing::{EditSequence, RandomCase, TestRng, compile_policy, create_rng, for_each_seed};
 use rand::{Rng, seq::IteratorRandom};
@@ -77,7 +77,7 @@ fn each_mutation_of_a_random_policy_matches_the_oracle() {
 fn shards_run_policies_with_many_rules_and_communities() {
     for_each_seed(36, |seed| {
         let mut sequence = EditSequence::new(seed);
-        let owners = (0..sequence.network.router_count() as u32).map(|router| ShardId(router % 3)).collect();
+        let owners = sequence.network.list_routers().map(|router| ShardId(router.0 % 3)).collect();
         let mut driver = ShardDriver::new(create_model(&sequence.policy, &sequence.network), owners, 3);
         for _ in 0..3 {
             driver.assert_convergence(&mut sequence.rng);
@@ -99,7 +99,7 @@ fn each_edit_that_removes_the_last_test_of_a_tag_matches_the_oracle() {
         )))
     };
     for_each_seed(12, |seed| {
-        let router = network.get_router_name(seed as u32 % network.router_count() as u32);
+        let router = network.get_router_name(RouterId(seed as u32 % network.router_count() as u32));
         let rule = format!("if router.name == {router:?} and route.marks has 1 then add 1 else");
         let before = converge_simulation(&create_policy(&rule), &network);
         assert_stable_state(&apply_model(&before, derive_model(&before, &create_policy(""), &network)));

@@ -22,7 +22,7 @@ fn assert_affected_destinations(old: &Simulation, new: &Simulation) {
     let affected = old.model().list_affected_destinations(new.model(), &list_destinations(network));
     for destination in network.list_destinations().filter(|destination| !affected.contains(destination)) {
         let Some(old_destination) = old_network.find_destination(&network.get_prefix(destination)) else { continue };
-        for router in 0..network.router_count() as u32 {
+        for router in network.list_routers() {
             assert_eq!(old.get_selection(router, old_destination), new.get_selection(router, destination));
         }
     }

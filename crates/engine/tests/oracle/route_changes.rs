@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_engine::{ShardId, Simulation};
-use metaroute_network::{Event, GeneratorOptions, Network, RouterId, generate_network};
+use metaroute_network::{Event, GeneratorOptions, Network, generate_network};
 use metaroute_testing::{compile_policy, create_rng};
 
 use crate::shard_driver::ShardDriver;
@@ -22,7 +22,8 @@ fn count_affected_routes(simulations: [&Simulation; 2]) -> usize {
         .counts_by(|destination| simulations.map(|simulation| simulation.get_class(destination).unwrap()));
     let count_routers = |classes: [_; 2]| {
         let [old, new] = [0, 1].map(|index| simulations[index].get_table(classes[index]));
-        (0..network.router_count() as RouterId)
+        network
+            .list_routers()
             .filter(|&router| {
                 old.get_selection(router) != new.get_selection(router)
                     || trace_path(network, old, router) != trace_path(network, new, router)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use metaroute_engine::Model;
-use metaroute_network::{ArcContext, ArcId, GeneratorOptions, Network, generate_network};
+use metaroute_network::{ArcContext, ArcId, GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_policy::ir::{
     Fingerprint, Part, Predicate, ProgramDifference, Specializer, Statement, Translator, compute_fingerprint,
 };
@@ -103,7 +103,7 @@ fn edits_of_long_lists_change_only_selected_arcs() {
 #[test]
 fn edit_for_one_router_selects_only_its_arcs() {
     let network = create_network();
-    let test = format!("router.name == {:?}", network.get_router_name(3));
+    let test = format!("router.name == {:?}", network.get_router_name(RouterId(3)));
     let create_policy = |(action, denial): (&str, &str)| {
         let [action, denial] = [action, denial].map(|text| text.replace("TEST", &test));
         let hops = format!("distance(max = 99) {{ originate 0  extend {action} }}");
@@ -122,7 +122,7 @@ fn edit_for_one_router_selects_only_its_arcs() {
     let policies = versions.map(create_policy);
     for policy in &policies[1..] {
         for pair in [[&policies[0], policy], [policy, &policies[0]]] {
-            assert_eq!(assert_rule_changes(pair, &network), Some(network.get_incoming_arcs(3).len()));
+            assert_eq!(assert_rule_changes(pair, &network), Some(network.get_incoming_arcs(RouterId(3)).len()));
         }
     }
 }

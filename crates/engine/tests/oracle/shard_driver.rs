@@ -9,6 +9,7 @@ use metaroute_engine::{
     Checkpoint, CheckpointId, InitialState, MissingSessions, Model, OpenGroup, RepairCosts, Shard, ShardAudit, ShardId,
     ShardPlan, ShardRun, ShardSetup, Totals, Workload,
 };
+use metaroute_network::RouterId;
 use metaroute_testing::{Oracle, TestRng};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -64,7 +65,7 @@ impl ShardDriver {
         let network = self.model.network();
         let get_owner =
             |router| network.get_router_name(router).bytes().map(u32::from).sum::<u32>() % self.shards.len() as u32;
-        self.owners = (0..network.router_count() as u32).map(get_owner).map(ShardId).collect();
+        self.owners = network.list_routers().map(get_owner).map(ShardId).collect();
     }
 
     fn is_connected(&self, left: ShardId, right: ShardId) -> bool {
@@ -256,7 +257,7 @@ impl ShardDriver {
     #[track_caller]
     pub(crate) fn assert_convergence(&mut self, rng: &mut TestRng) -> Totals {
         let totals = self.converge_shards(rng);
-        let (network, get_owner) = (self.model.network(), |router| self.owners[router as usize]);
+        let (network, get_owner) = (self.model.network(), |router: RouterId| self.owners[router.index()]);
         let oracle = Oracle::solve_subgraph(&self.model.policy().program, network, |arc| {
             self.is_connected(get_owner(network.get_receiver(arc)), get_owner(network.get_sender(arc)))
         });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use metaroute_engine::ShardId;
-use metaroute_network::{GeneratorOptions, Network, generate_network};
+use metaroute_network::{GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_testing::{
     EditSequence, RandomCase, Schema, TestRng, compile_policy, create_rng, for_each_seed, generate_event,
 };
@@ -140,9 +140,9 @@ fn the_classes_restart_after_large_events_but_not_after_small_ones() {
     let is_origin = |router| {
         network.list_destinations().any(|id| network.get_originations(id).iter().any(|entry| entry.router == router))
     };
-    let routers = (0..network.router_count() as u32).filter(|&router| !is_origin(router));
+    let routers = network.list_routers().filter(|&router| !is_origin(router));
     let leaf = network.get_router_name(routers.min_by_key(|&router| network.get_incoming_arcs(router).len()).unwrap());
-    let region = network.get_router_attribute(0, "region").unwrap();
+    let region = network.get_router_attribute(RouterId(0), "region").unwrap();
     for (event, is_large) in [
         (format!("router-crash {leaf}"), false),
         (format!("router-restart {leaf}"), false),
@@ -161,10 +161,10 @@ fn the_classes_restart_after_large_events_but_not_after_small_ones() {
 fn blocks_with_restarted_and_repaired_lanes_match_the_oracle() {
     let network = generate_network(GeneratorOptions { destination_count: 1_000, ..GeneratorOptions::SMALL });
     let (network, rng) = (network.unwrap().files.parse().unwrap(), &mut create_rng(0));
-    let get_owner = |router| {
-        if network.get_incoming_arcs(router).len() < 5 && router % 16 < 3 { router % 16 } else { 3 + router % 2 }
+    let get_owner = |router: RouterId| {
+        if network.get_incoming_arcs(router).len() < 5 && router.0 % 16 < 3 { router.0 % 16 } else { 3 + router.0 % 2 }
     };
-    let owners = (0..network.router_count() as u32).map(get_owner).map(ShardId).collect();
+    let owners = network.list_routers().map(get_owner).map(ShardId).collect();
     let mut driver = ShardDriver::new(create_model(&Arc::new(compile_policy(RASMARK)), &network), owners, 5);
     let class_count = driver.converge_shards(rng).class_count as usize;
     for lost in 0..3 {
@@ -240,10 +240,8 @@ fn shards_match_the_oracle_after_edits() {
             if seed % 2 == 0 {
                 driver.place_routers_by_name();
             } else {
-                driver.owners = (0..edits.network.router_count() as u32)
-                    .map(|router| router / 2 % worker_count)
-                    .map(ShardId)
-                    .collect();
+                driver.owners =
+                    edits.network.list_routers().map(|router| router.0 / 2 % worker_count).map(ShardId).collect();
             }
             driver.assert_convergence(&mut edits.rng);
             edits.apply_random_change();

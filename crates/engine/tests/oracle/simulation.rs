@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use metaroute_engine::{Progress, Simulation, Totals};
-use metaroute_network::RouterId;
 use metaroute_policy::{Sources, compile};
 use metaroute_testing::{
     NetworkShape, Oracle, RandomCase, Scale, Schema, create_rng, for_each_seed, generate_event, generate_network,
@@ -182,7 +181,8 @@ fn assert_differences(simulations: [&Simulation; 2], oracles: [&Oracle; 2]) {
         let mut differences = Vec::new();
         old_table.for_each_difference(new_table, |router, old, new| differences.push((router, [old, new])));
         differences.sort_by_key(|&(router, _)| router);
-        let expected = (0..network.router_count() as RouterId)
+        let expected = network
+            .list_routers()
             .map(|router| (router, oracles.map(|oracle| oracle.get_selection(router, destination))))
             .filter(|(_, [old, new])| old != new);
         assert_eq!(differences, expected.collect::<Vec<_>>());

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use metaroute_engine::{Failure, FailureSweeper, Selection};
-use metaroute_network::{Event, LinkId};
+use metaroute_network::{Event, LinkId, RouterId};
 use metaroute_testing::{Oracle, RandomCase, for_each_seed};
 use rand::Rng;
 
@@ -17,7 +17,7 @@ fn generate_failure(case: &mut RandomCase) -> Failure {
         |count, bound: usize| (0..count).map(|_| case.rng.random_range(0..bound as u32)).collect::<Vec<_>>();
     Failure {
         links: choose_ids(link_count, case.network.link_count()).into_iter().map(LinkId).collect(),
-        routers: choose_ids(router_count, case.network.router_count()),
+        routers: choose_ids(router_count, case.network.router_count()).into_iter().map(RouterId).collect(),
     }
 }
 
@@ -40,7 +40,7 @@ fn each_outcome_matches_the_oracle() {
 
         let classes: Vec<_> = (0..simulation.classes().len() as u32).rev().collect();
         let sweeper = FailureSweeper::new(&simulation, &classes, &Vec::from_iter(&failures));
-        let watched = [(); 2].map(|()| case.rng.random_range(0..case.network.router_count() as u32));
+        let watched = [(); 2].map(|()| RouterId(case.rng.random_range(0..case.network.router_count() as u32)));
         let pruned = FailureSweeper::for_routers(&simulation, &classes, &Vec::from_iter(&failures), Some(&watched));
         for (index, oracle) in oracles.into_iter().enumerate() {
             let mut changes = HashMap::new();

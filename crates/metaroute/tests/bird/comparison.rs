@@ -66,7 +66,7 @@ impl Comparison {
     }
 
     pub(crate) fn get_daemon(&self, router: &str) -> &Daemon {
-        &self.daemons[self.network.find_router(router).unwrap() as usize]
+        &self.daemons[self.network.find_router(router).unwrap().index()]
     }
 
     pub(crate) fn open_traffic(&self) -> Traffic {
@@ -102,7 +102,7 @@ impl Comparison {
         let ends = [self.network.get_receiver(arc), self.network.get_sender(arc)];
         let commands =
             self.network.find_arcs(ends[0], ends[1]).iter().map(|arc| format!("link set link{} down", arc.link()));
-        self.daemons[ends[0] as usize].run_ip(commands);
+        self.daemons[ends[0].index()].run_ip(commands);
         let [router, neighbor] = ends.map(|router| self.network.get_router_name(router).to_owned());
         self.network.apply(&Event::LinkDown { router, neighbor }).unwrap();
     }
@@ -165,13 +165,14 @@ impl Comparison {
             let kernel_routes = (self.wiring == Wiring::PointToPoint).then(|| daemon.read_kernel_routes());
             let difference = describe_difference("BIRD", &daemon.read_routes(), expected)
                 .or_else(|| describe_difference("the kernel", &kernel_routes?, expected))?;
-            Some(format!("router {}: {difference}", self.network.get_router_name(router)))
+            Some(format!("router {}: {difference}", self.network.get_router_name(RouterId(router))))
         })
     }
 
     fn find_path_difference(&self, address: IpAddr, expected: &[String]) -> Option<String> {
-        let indexes = trace_packet(&self.sockets, self.network.find_router(&expected[0]).unwrap() as usize, address);
-        let actual = indexes.into_iter().map(|index| self.network.get_router_name(index as RouterId)).collect_vec();
+        let indexes = trace_packet(&self.sockets, self.network.find_router(&expected[0]).unwrap().index(), address);
+        let actual =
+            indexes.into_iter().map(|index| self.network.get_router_name(RouterId::from_index(index))).collect_vec();
         (actual != expected).then(|| format!("a packet to {address} visited {actual:?}, expected {expected:?}"))
     }
 
@@ -195,7 +196,11 @@ impl Comparison {
             };
             (address, explanation.forwarding_path)
         };
-        sample.flat_map(list_addresses).cartesian_product(0..router_count as RouterId).map(explain_packet).collect()
+        sample
+            .flat_map(list_addresses)
+            .cartesian_product(RouterId::list_first(router_count))
+            .map(explain_packet)
+            .collect()
     }
 
     fn simulate_routes(&self) -> Vec<Routes> {
@@ -212,7 +217,7 @@ impl Comparison {
         };
         let list_routes =
             |router| destinations.iter().filter_map(|&destination| find_route(router, destination)).collect();
-        (0..self.network.router_count() as RouterId).map(list_routes).collect()
+        self.network.list_routers().map(list_routes).collect()
     }
 }
 

@@ -4,7 +4,7 @@
 
 use crate::wiring::Wiring;
 use ipnet::IpNet;
-use metaroute_network::{LinkId, Network, RouterId};
+use metaroute_network::{LinkId, Network};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
@@ -50,7 +50,7 @@ impl Drop for Daemon {
 
 /// Starts the daemons from the exported files in `directory`, and connects them.
 pub(crate) fn start_daemons(network: &Network, directory: &Path, wiring: Wiring) -> Vec<Daemon> {
-    let names = (0..network.router_count() as RouterId).map(|router| network.get_router_name(router));
+    let names = network.list_routers().map(|router| network.get_router_name(router));
     let mut daemons: Vec<_> = names.map(|name| Daemon::create_namespace(directory, name)).collect();
     wiring.connect_routers(network, &daemons);
     // A session that comes up while its interface is still gaining addresses can stay without IPv6 routes.

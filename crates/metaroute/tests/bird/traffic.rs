@@ -27,7 +27,7 @@ impl Traffic {
         for (destination, address) in (0..).zip(&addresses) {
             for origination in network.get_originations(destination) {
                 let commands = ["link set lo up".to_owned(), format!("address add {address} dev lo")];
-                daemons[origination.router as usize].run_ip(commands);
+                daemons[origination.router.index()].run_ip(commands);
             }
         }
         let open_socket = || UdpSocket::bind(("::", PORT)).inspect(|socket| socket.set_nonblocking(true).unwrap());

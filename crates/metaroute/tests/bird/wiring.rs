@@ -1,7 +1,7 @@
 //! The interfaces and addresses that join the routers' namespaces.
 
 use crate::daemons::Daemon;
-use metaroute_network::{ArcId, Network};
+use metaroute_network::{ArcId, Network, RouterId};
 use std::net::{Ipv4Addr, Ipv6Addr};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -24,14 +24,14 @@ impl Wiring {
 fn connect_pairs(network: &Network, daemons: &[Daemon]) {
     // Without ARP, and with one MAC address, thousands of links stay within the kernel's neighbor table.
     let describe_end = |arc: ArcId| {
-        let pid = daemons[network.get_receiver(arc) as usize].get_process_id();
+        let pid = daemons[network.get_receiver(arc).index()].get_process_id();
         format!("name link{} netns {pid} address 02:00:00:00:00:01 arp off", arc.link())
     };
     let links = network.list_forward_arcs();
     daemons[0].run_ip(
         links.map(|arc| format!("link add {} type veth peer {}", describe_end(arc), describe_end(arc.reverse()))),
     );
-    for (router, daemon) in (0..).zip(daemons) {
+    for (router, daemon) in (0..).map(RouterId).zip(daemons) {
         daemon.run_ip(network.get_incoming_arcs(router).iter().flat_map(|&arc| {
             let ipv4 = Ipv4Addr::from_bits(Ipv4Addr::new(100, 64, 0, 0).to_bits() + arc.0);
             let ipv6 = Ipv6Addr::from_bits(0xfd << 120 | u128::from(arc.0));

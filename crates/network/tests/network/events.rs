@@ -2,7 +2,7 @@
 
 use crate::support::bind_origin_column;
 use itertools::Itertools;
-use metaroute_network::{ArcId, EventScript, Network};
+use metaroute_network::{ArcId, EventScript, Network, RouterId};
 use metaroute_policy::Sources;
 use proptest::prelude::*;
 
@@ -57,7 +57,10 @@ fn describe_state(network: &Network) -> String {
         let rows = network.get_originations(destination).iter().map(|row| (row.router, get_cells(row.profile)));
         (prefix, network.get_prefix_hash(destination), rows.collect_vec())
     });
-    format!("{:?}", (arcs.collect_vec(), destinations.collect_vec(), network.is_isolated(), network.is_router_live(1)))
+    format!(
+        "{:?}",
+        (arcs.collect_vec(), destinations.collect_vec(), network.is_isolated(), network.is_router_live(RouterId(1)))
+    )
 }
 
 #[test]

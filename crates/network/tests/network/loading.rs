@@ -2,7 +2,7 @@
 
 use crate::support::{bind_origin_column, compile_declarations};
 use itertools::Itertools;
-use metaroute_network::{ArcId, GeneratorOptions, Network, NetworkFiles, generate_network, hash_text};
+use metaroute_network::{ArcId, GeneratorOptions, Network, NetworkFiles, RouterId, generate_network, hash_text};
 use metaroute_policy::ABSENT;
 use rand::{SeedableRng, seq::SliceRandom};
 
@@ -14,7 +14,8 @@ const DESTINATIONS: &str = "prefix,router,med\n2001:DB8:0::/32,a,\n10.1.0.0/16,b
 /// Lists everything that a network holds, without its internal ids.
 fn describe_network(network: &Network) -> Vec<String> {
     let get_name = |router| network.get_router_name(router);
-    let routers = (0..network.router_count() as u32)
+    let routers = network
+        .list_routers()
         .map(|router| format!("{} {}", get_name(router), network.get_router_attribute(router, "region").unwrap()));
     let arcs = network.list_arcs().map(|arc| {
         let cells = ["relation", "delay_us"].map(|column| network.get_link_attribute(arc, column).unwrap());
@@ -36,7 +37,7 @@ fn reads_directions_parallel_links_and_originations() {
                     a b internal 7|10.0.0.0/8 a -|10.1.0.0/16 C 4 b 3|2001:db8::/32 a -";
     assert_eq!(describe_network(&network).join("|"), expected);
     assert_eq!(
-        (network.get_incoming_arcs(1), network.find_arcs(1, 2)),
+        (network.get_incoming_arcs(RouterId(1)), network.find_arcs(RouterId(1), RouterId(2))),
         (&[3, 0, 5].map(ArcId)[..], &[0, 5].map(ArcId)[..])
     );
     assert_eq!(network.find_matching_destinations("10.1.2.3".parse().unwrap()).collect_vec(), [1, 0]);
@@ -50,7 +51,7 @@ fn reads_directions_parallel_links_and_originations() {
 fn caches_the_hashes_of_the_digest() {
     let network = Network::from_csv(ROUTERS, LINKS, DESTINATIONS).unwrap();
     assert_eq!(hash_text("abc").swap_bytes(), 0xba78_16bf_8f01_cfea);
-    assert_eq!([network.get_arc_hash(ArcId(1)), network.get_origin_hash(0)], ["b a", "C C"].map(hash_text));
+    assert_eq!([network.get_arc_hash(ArcId(1)), network.get_origin_hash(RouterId(0))], ["b a", "C C"].map(hash_text));
     let expected = ["10.1.0.0/16", "2001:db8::/32"].map(|text| hash_text(text) | 1);
     assert_eq!([network.get_prefix_hash(1), network.get_prefix_hash(2)], expected);
 }
@@ -156,7 +157,7 @@ fn binding_converts_cells() {
     let bindings = network.bind(&program).unwrap();
     assert_eq!(bindings.symbols()[bindings.get_link_value(0, ArcId(2)) as usize], "peer");
     assert_eq!([0, 1, 3].map(ArcId).map(|arc| bindings.get_link_value(1, arc)), [10, 20, 5]);
-    assert_eq!(bindings.symbols()[bindings.get_router_value(2, 2) as usize], "west");
+    assert_eq!(bindings.symbols()[bindings.get_router_value(2, RouterId(2)) as usize], "west");
     let get_med = |destination| bindings.get_origin_value(3, network.get_originations(destination)[0].profile);
     assert_eq!([get_med(0), get_med(1), bindings.get_link_value(4, ArcId(0))], [ABSENT, 4, ABSENT]);
     assert!(bindings.warnings()[0].message.starts_with("link.cost is always absent"));

@@ -1,7 +1,7 @@
 //! Files that a CSV parser alone would misread without an error.
 
 use crate::support::compile_declarations;
-use metaroute_network::{ArcId, Network, NetworkFiles};
+use metaroute_network::{ArcId, Network, NetworkFiles, RouterId};
 use metaroute_policy::Sources;
 
 fn parse_routers(routers: &str) -> Result<Network, String> {
@@ -26,7 +26,7 @@ fn headers_and_multiline_cells_create_no_router() {
         "name,rack,note\na,19\",\"two\nlines\"\nb,,\"x,\"",
     ] {
         let network = parse_routers(routers).unwrap();
-        assert_eq!((network.router_count(), network.get_router_name(1)), (2, "b"), "{routers}");
+        assert_eq!((network.router_count(), network.get_router_name(RouterId(1))), (2, "b"), "{routers}");
     }
 }
 
@@ -163,7 +163,7 @@ fn padded_stray_quotes_are_refused() {
 fn multiline_prose_may_have_a_comma_without_a_space() {
     for note in ["Main Street 1,\nOslo,\nNorway", "leased\nEUR 1,500 a month", "trunk\nVLANs 10,20,30"] {
         let network = parse_routers(&format!("name,note,region\na,\"{note}\",eu\nb,x,eu")).unwrap();
-        assert_eq!(network.get_router_attribute(0, "note"), Some(note));
+        assert_eq!(network.get_router_attribute(RouterId(0), "note"), Some(note));
     }
 }
 
@@ -171,7 +171,7 @@ fn multiline_prose_may_have_a_comma_without_a_space() {
 fn written_cell_may_have_lines_that_resemble_rows() {
     for routers in ["name;vlans\na;\"10\n20,30\"", "name;vlans;region\na;\"10\n20,30\";eu"] {
         let network = parse_routers(routers).unwrap().to_files().parse().unwrap();
-        assert_eq!(network.get_router_attribute(0, "vlans"), Some("10\n20,30"));
+        assert_eq!(network.get_router_attribute(RouterId(0), "vlans"), Some("10\n20,30"));
     }
 }
 
@@ -201,7 +201,7 @@ fn a_split_number_before_an_empty_column_is_not_silently_misread() {
 fn middle_line_of_a_note_may_have_a_comma() {
     for note in ["ports\n1,2\nspare", "Patched to ports\n1,2\nin March", "Main Street 1,\nOslo,\nViken, Norway"] {
         let network = parse_routers(&format!("name,note,site\na,\"{note}\",x\nb,y,x")).unwrap();
-        assert_eq!(network.get_router_attribute(0, "note"), Some(note));
+        assert_eq!(network.get_router_attribute(RouterId(0), "note"), Some(note));
     }
 }
 
@@ -210,7 +210,7 @@ fn address_of_several_lines_may_be_in_any_column() {
     for address in ["1 Main Street\nOslo, Norway", "1 Main Street, Oslo, Norway\nbasement"] {
         for template in ["note,name,site\nNOTE,a,x", "site,note,name\nx,NOTE,a", "name,note,site\na,NOTE,x"] {
             let network = parse_routers(&template.replace("NOTE", &format!("\"{address}\""))).unwrap();
-            assert_eq!(network.get_router_attribute(0, "note"), Some(address));
+            assert_eq!(network.get_router_attribute(RouterId(0), "note"), Some(address));
         }
         Network::from_csv("name\na\nb", &format!("note,router,neighbor\n\"{address}\",a,b"), "prefix,router").unwrap();
     }
@@ -273,7 +273,7 @@ fn a_line_of_a_note_is_no_row_if_a_key_has_the_wrong_form() {
         let network = Network::from_csv(routers, &links, "prefix,router").unwrap();
         assert_eq!(network.get_link_attribute(ArcId(0), "note"), Some(note));
         let network = parse_routers(&format!("name,note\nams,\"{note}\"\n")).unwrap();
-        assert_eq!(network.get_router_attribute(0, "note"), Some(note));
+        assert_eq!(network.get_router_attribute(RouterId(0), "note"), Some(note));
     }
     for (note, is_row) in [("x\nfra,lon", false), ("x\nfra,lon,5\nend", false), ("x\n1::/16,lon,5,y", true)] {
         let [destinations, demands] = ["prefix,router,med", "destination,router,mbps"]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Instant;
 
 use itertools::Itertools;
-use metaroute_network::{NetworkFiles, RouterId};
+use metaroute_network::NetworkFiles;
 use metaroute_policy::{Policy, Program};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -56,7 +56,7 @@ fn run_mixed_network(
 ) -> Option<MixedCounterexample> {
     let network = files.parse().ok()?;
     let (base_bindings, bindings) = (network.bind(base).ok()?, network.bind(program).ok()?);
-    let routers = (0..network.router_count() as RouterId).filter(|_| rng.random()).collect();
+    let routers = network.list_routers().filter(|_| rng.random()).collect();
     let upgrade = Upgrade { version: Version { program, bindings: &bindings }, routers };
     let dispute_wheel =
         match run_schedules(Rules { upgrade: Some(&upgrade), ..Rules::new(base, &network, &base_bindings, 0) })? {

@@ -112,7 +112,7 @@ fn run_schedules(rules: Rules) -> Option<Finding> {
 fn find_offending_extension(protocol: &Protocol) -> Option<Finding> {
     let rules @ Rules { program, network, .. } = Some(&protocol.rules).filter(|rules| rules.upgrade.is_none())?;
     network.list_arcs().find_map(|arc| {
-        let entry = &protocol.routes[network.get_sender(arc) as usize];
+        let entry = &protocol.routes[network.get_sender(arc).index()];
         let (route, extension) = (entry.as_ref()?, rules.extend_route(arc, entry)?);
         program.compare(&extension.weight, &route.weight).is_le().then(|| Finding::OffendingExtension {
             router: network.get_router_name(extension.router).to_owned(),

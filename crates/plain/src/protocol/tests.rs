@@ -42,7 +42,7 @@ fn run_schedules(links: &str, max_hops: u32, upgraded: &[RouterId]) -> (Vec<Vec<
 #[test]
 fn each_version_alone_has_one_stable_state() {
     for (links, max_hops) in [(TWO_STATE_LINKS, 255), (NO_STATE_LINKS, 2)] {
-        for upgraded in [&[][..], &[0, 1, 2, 3]] {
+        for upgraded in [&[][..], &[0, 1, 2, 3].map(RouterId)] {
             let (states, wheels) = run_schedules(links, max_hops, upgraded);
             assert_eq!((states.len(), wheels.len()), (1, 0));
         }
@@ -51,14 +51,14 @@ fn each_version_alone_has_one_stable_state() {
 
 #[test]
 fn one_upgraded_router_causes_two_stable_states_and_an_oscillation() {
-    let (states, wheels) = run_schedules(TWO_STATE_LINKS, 255, &[2]);
+    let (states, wheels) = run_schedules(TWO_STATE_LINKS, 255, &[RouterId(2)]);
     assert_eq!(states.len(), 2);
     assert_eq!(wheels, ["1 2"]);
 }
 
 #[test]
 fn two_upgraded_routers_oscillate_under_every_schedule() {
-    let (states, wheels) = run_schedules(NO_STATE_LINKS, 2, &[1, 2]);
+    let (states, wheels) = run_schedules(NO_STATE_LINKS, 2, &[RouterId(1), RouterId(2)]);
     assert_eq!(states.len(), 0);
     assert_eq!(wheels, ["1 2 3"]);
 }

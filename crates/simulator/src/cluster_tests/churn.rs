@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response, Write};
-use metaroute_network::{Event, Network};
+use metaroute_network::{Event, Network, RouterId};
 use metaroute_protocol::{InjectRequest, Query, VerdictState, WorkerId};
 
 use crate::controllers::Cluster;
@@ -19,7 +19,7 @@ fn start_churn(network: &Network, template: &InjectRequest) -> Cluster {
         cluster.message_durations.extend((channel.0 != channel.1).then_some((channel, Duration::from_millis(8))));
     }
     for index in 0..EVENT_COUNT {
-        let router = network.get_router_name(index % 30).to_owned();
+        let router = network.get_router_name(RouterId(index % 30)).to_owned();
         let event = if index / 30 % 2 == 0 { Event::RouterCrash { router } } else { Event::RouterRestart { router } };
         let request_id = format!("flap-{index}");
         let request = InjectRequest { events: vec![event], request_id, ..template.clone() };

@@ -1,7 +1,7 @@
 //! Rollouts and events while some nodes cannot reach each other.
 
 use metaroute_controller::leader::AdminAction;
-use metaroute_network::Event;
+use metaroute_network::{Event, RouterId};
 use metaroute_protocol::{VerdictState, WorkerAction, WorkerId, WorkerRequest};
 use metaroute_transport::NodeId;
 
@@ -16,7 +16,7 @@ fn a_rollout_that_waits_for_a_partition_delays_no_event() {
     cluster.partition_nodes(&[1], &[2]);
     cluster.run_seconds(10);
     cluster.start_rollout(&load_policy("delay-first"), None, 600.0);
-    for router in 0..3 {
+    for router in (0..3).map(RouterId) {
         cluster.run_seconds(2);
         cluster.start_injection(false, vec![Event::RouterCrash { router: network.get_router_name(router).to_owned() }]);
         cluster.run_seconds(6);

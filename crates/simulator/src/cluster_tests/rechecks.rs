@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response};
-use metaroute_network::Event;
+use metaroute_network::{Event, RouterId};
 use metaroute_protocol::{Verdict, VerdictState, WorkerId};
 
 use crate::controllers::Cluster;
@@ -28,7 +28,8 @@ fn inject_crash(routing_ignores_events: bool) -> (Cluster, Option<String>) {
     let mut cluster = Cluster::deploy_first_version(0, &load_policy("rasmark"), &network, 4);
     cluster.run_seconds(3);
     cluster.routing_ignores_events = routing_ignores_events;
-    cluster.start_injection(false, vec![Event::RouterCrash { router: network.get_router_name(0).to_owned() }]);
+    cluster
+        .start_injection(false, vec![Event::RouterCrash { router: network.get_router_name(RouterId(0)).to_owned() }]);
     let mismatch = (0..70).find_map(|_| {
         cluster.run_seconds(1);
         cluster.find_mismatch()

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use metaroute_analysis::{ExplainQuery, Job, Retention, Slice, Task};
+use metaroute_network::RouterId;
 use metaroute_protocol::{
     ControllerMessage, EncodedJob, JobError, JobId, JobPriority, JobRequest, WorkerId, WorkerMessage,
 };
@@ -12,8 +13,10 @@ use super::*;
 
 fn submit_job(cluster: &mut Cluster, id: JobId, priority: JobPriority, destination: &str) {
     let intent = cluster.leader.get_intent();
-    let query =
-        ExplainQuery { router: intent.network.get_router_name(0).to_owned(), destination: destination.to_owned() };
+    let query = ExplainQuery {
+        router: intent.network.get_router_name(RouterId(0)).to_owned(),
+        destination: destination.to_owned(),
+    };
     let policy = Arc::new(intent.policy.sources.clone());
     let job = EncodedJob::new(
         &mut Job { policy: policy.clone(), task: Task::Explain(query) },

@@ -27,7 +27,7 @@ pub(crate) struct Leader {
 
 pub(crate) fn place_routers(network: &Network, workers: impl Iterator<Item = u32>, previous: &[ShardId]) -> Placement {
     Placement::compute(&Topology::from(network), &workers.map(ShardId).collect(), |router| {
-        previous.get(router as usize).copied()
+        previous.get(router.index()).copied()
     })
 }
 

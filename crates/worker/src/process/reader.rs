@@ -8,6 +8,7 @@ use anyhow::anyhow;
 use metaroute_api::{
     ApiError, ApiResult, NetworkReader, async_trait, format_routes, parse_routes_request, to_audit_report,
 };
+use metaroute_network::RouterId;
 use metaroute_policy::compile;
 use metaroute_protocol::{
     AuditReport, AuditRequest, Blob, Identity, LocalReport, NodeState, NodeStatus, Placement, Query, ReadError,
@@ -78,7 +79,7 @@ impl Reader {
                     );
                 }
             }
-            for (router, shard) in (0..).zip(placement.owners) {
+            for (router, shard) in (0..).map(RouterId).zip(placement.owners) {
                 if let Some(node) = roster.get_worker(shard).and_then(|worker| nodes.get_mut(&worker)) {
                     node.routers.push(network.get_router_name(router).to_owned());
                 }

@@ -71,7 +71,7 @@ fn lanes_and_forest_find_equal_violations() {
             },
         );
         assert!(actual.iter().flatten().unique_by(|(index, _)| index).count() > 10);
-        let (mut forest, routers) = (PathForest::new(&network), (0..network.router_count() as RouterId).collect_vec());
+        let (mut forest, routers) = (PathForest::new(&network), network.list_routers().collect_vec());
         for (lane, (forwarding, mut actual)) in forwardings.iter().zip(actual).enumerate() {
             forest.load_paths(forwarding, &routers);
             let expected =

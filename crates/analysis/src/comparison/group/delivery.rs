@@ -158,6 +158,6 @@ impl GroupComparison<'_> {
 
     /// Returns `origin` of `side` in the ids of the other side. A router that is missing there equals no router.
     fn translate_origin(&self, side: usize, origin: Origin) -> Origin {
-        Origin { router: self.context.pair.match_router(side, origin.router).unwrap_or(RouterId::MAX), ..origin }
+        Origin { router: self.context.pair.match_router(side, origin.router).unwrap_or(RouterId(u32::MAX)), ..origin }
     }
 }

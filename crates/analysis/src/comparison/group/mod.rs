@@ -233,18 +233,20 @@ impl<'a> GroupComparison<'a> {
         if prefixes.is_empty() {
             return;
         }
-        let router_count = pair.networks[NEW].router_count() as RouterId;
+        let router_count = pair.networks[NEW].router_count() as u32;
         let is_violation = |ids: &&RouterPair| {
-            let is_checked = |side: usize| ids[side].is_some_and(|id| checks[side].is_router_checked[id as usize]);
+            let is_checked = |side: usize| ids[side].is_some_and(|id| checks[side].is_router_checked[id.index()]);
             let get_route =
                 |side: usize| ids[side].map_or(Selection::Prohibited, |id| self.forwardings[side].get_route(id));
             (is_checked(OLD) || is_checked(NEW)) && pair.classify_change(**ids, [OLD, NEW].map(get_route)).is_some()
         };
-        let routers =
-            router_pairs.iter().filter(is_violation).filter_map(|&[old, new]| new.or(old.map(|id| router_count + id)));
+        let routers = router_pairs
+            .iter()
+            .filter(is_violation)
+            .filter_map(|&[old, new]| new.or(old.map(|id| RouterId(router_count + id.0))));
         // Within each of the two lists, ids are in the order of names, which selects the example.
         let lists: (Vec<_>, Vec<_>) =
-            routers.map(Violation::new).partition(|violation| violation.router < router_count);
+            routers.map(Violation::new).partition(|violation| violation.router.0 < router_count);
         [lists.0, lists.1]
             .iter()
             .for_each(|violations| self.count_new_violations(check_index, &prefixes, violations, counts));
@@ -269,7 +271,7 @@ impl<'a> GroupComparison<'a> {
     /// Returns the router names of the old and the new path. `router` is an id of a [`PairSet`].
     fn list_paths(&self, router: RouterId, follows_packets: bool) -> [Vec<String>; 2] {
         let pair = self.context.pair;
-        let ids = match router.checked_sub(pair.networks[NEW].router_count() as RouterId) {
+        let ids = match router.0.checked_sub(pair.networks[NEW].router_count() as u32).map(RouterId) {
             None => [pair.match_router(NEW, router), Some(router)],
             removed => [removed, None],
         };

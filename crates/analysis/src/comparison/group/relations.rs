@@ -37,7 +37,7 @@ impl GroupComparison<'_> {
         });
         for index in checks.list_valley_checks().filter(|&index| self.selected.contains(index)) {
             let checked =
-                valleys.iter().copied().filter(|&router| checks.items[index].is_router_checked[router as usize]);
+                valleys.iter().copied().filter(|&router| checks.items[index].is_router_checked[router.index()]);
             self.count_violations(index, &[], &checked.map(Violation::new).collect_vec(), counts);
         }
     }

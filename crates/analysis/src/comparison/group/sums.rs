@@ -52,7 +52,7 @@ impl<'a> GroupComparison<'a> {
             let violations =
                 self.list_changed_sums(measure_index, router_pairs, forests).filter_map(|(router, sums)| {
                     let value = Reverse(limit.find_violation(sums)?);
-                    is_router_checked[router as usize].then_some(Violation { value, router })
+                    is_router_checked[router.index()].then_some(Violation { value, router })
                 });
             self.count_new_violations(check_index, &prefixes, &violations.collect_vec(), counts);
         }
@@ -86,7 +86,7 @@ impl<'a> GroupComparison<'a> {
             let ends = [router, forests[NEW].get_endpoint(router).unwrap_or(router)];
             counts.latency.offer_path(
                 (Reverse(increase), prefix, router),
-                ends.map(|end| region_ids[end as usize]),
+                ends.map(|end| region_ids[end.index()]),
                 || {
                     let [from_region, to_region] = ends.map(|end| get_region(network, end).to_owned());
                     let [old_path, path] = self.list_paths(router, true);

@@ -95,7 +95,7 @@ impl GroupComparison<'_> {
                     .any(|arc| difference.arcs.contains(arc.index()))
         };
         let find_shift = |&head: &RouterId| {
-            let ids = [pair.match_router(NEW, head).filter(|_| !difference.routers.contains(head as usize))?, head];
+            let ids = [pair.match_router(NEW, head).filter(|_| !difference.routers.contains(head.index()))?, head];
             let has_same_outcome = forests[OLD].is_delivered(ids[OLD])
                 && forests[NEW].is_delivered(head)
                 && forests[OLD].has_route(ids[OLD]) == forests[NEW].has_route(head)
@@ -170,7 +170,7 @@ impl GroupComparison<'_> {
         let mut visited = FixedBitSet::with_capacity(router_count);
         for router in heads.iter().copied().chain(senders) {
             if let Some(index) = zones.find_zone(router)
-                && !visited.put(router as usize)
+                && !visited.put(router.index())
             {
                 zones.sizes[index] -= 1;
             }
@@ -178,12 +178,12 @@ impl GroupComparison<'_> {
         if shifts.iter().zip(&zones.sizes).any(|(shift, &size)| shift.is_none() && size > 0) {
             zones.visit_members(|router, index| {
                 if shifts[index].is_none() {
-                    visited.insert(router as usize)
+                    visited.insert(router.index())
                 }
             });
         }
         (visited.count_ones(..) <= router_count / MAX_VISITED_FRACTION)
-            .then(|| visited.ones().map(|router| router as RouterId).collect())
+            .then(|| visited.ones().map(RouterId::from_index).collect())
     }
 
     fn count_shifts(&self, shifts: &[Option<Shift>], sizes: &[u32], counts: &mut PathCounts) {

@@ -14,8 +14,8 @@ fn add_demands(network: &Network) -> Network {
     let files = network.without_events().to_files();
     let cells = std::iter::once("bandwidth_mbps,delay_us").chain(std::iter::repeat("40,700"));
     let links = files.links.lines().zip(cells).map(|(row, cells)| format!("{row},{cells}")).join("\n");
-    let pairs = network.prefixes().iter().cartesian_product(0..network.router_count() as u32).step_by(3);
-    let rows = pairs.map(|(prefix, router)| format!("\n{},{prefix},{}", network.get_router_name(router), router % 7));
+    let pairs = network.prefixes().iter().cartesian_product(network.list_routers()).step_by(3);
+    let rows = pairs.map(|(prefix, router)| format!("\n{},{prefix},{}", network.get_router_name(router), router.0 % 7));
     let demands = Some(format!("router,destination,mbps{}", rows.format("")));
     let mut copy = NetworkFiles { links, demands, ..files }.parse().unwrap();
     network.list_events_in_force().iter().for_each(|event| copy.apply(event).unwrap());

@@ -150,13 +150,13 @@ fn has_regression(line: u32, walkers @ [_, new]: [&Walker; 2], policies: &[Arc<S
 fn list_expected_findings(networks: &[Network; 2], policies: &[Arc<Sources>; 2], line: u32) -> Vec<FindingKind> {
     let old = &Walker::new(&networks[0], &policies[0]);
     let walkers @ [_, new] = [old, &Walker::new(&networks[1], &policies[1]).with_base(old)];
-    let has_loss = (0..networks[0].router_count() as u32)
-        .any(|id| networks[1].find_router(networks[0].get_router_name(id)).is_none())
-        || list_changes(walkers)
-            .iter()
-            .any(|(key, kind, _)| *kind == ChangeKind::Lost && !record_rule("repair", is_repaired(walkers, key)))
-        || list_packets(new)
-            .any(|(address, router)| old.is_delivered(address, router) && is_lost(walkers, address, router));
+    let has_loss =
+        networks[0].list_routers().any(|id| networks[1].find_router(networks[0].get_router_name(id)).is_none())
+            || list_changes(walkers)
+                .iter()
+                .any(|(key, kind, _)| *kind == ChangeKind::Lost && !record_rule("repair", is_repaired(walkers, key)))
+            || list_packets(new)
+                .any(|(address, router)| old.is_delivered(address, router) && is_lost(walkers, address, router));
     let removes_class = new.routes.keys().any(|(prefix, router)| {
         walkers.map(|walker| walker.find_class(*prefix, router)) == [Some("provider"), Some("")]
     });

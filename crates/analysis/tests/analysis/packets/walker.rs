@@ -105,7 +105,7 @@ impl Walker {
 
     /// Returns the live routers.
     pub(super) fn list_routers(&self) -> Vec<&str> {
-        let routers = (0..self.network.router_count() as u32).filter(|&router| self.network.is_router_live(router));
+        let routers = self.network.list_routers().filter(|&router| self.network.is_router_live(router));
         routers.map(|router| self.network.get_router_name(router)).collect()
     }
 
