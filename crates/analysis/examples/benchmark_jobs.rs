@@ -3,7 +3,7 @@
 //! `cargo run --release -p metaroute-analysis --example benchmark_jobs -- NETWORK BASE_POLICY PROPOSED_POLICY`
 
 use metaroute_analysis::*;
-use metaroute_network::{EventScript, Network, RouterId};
+use metaroute_network::{DestinationId, EventScript, Network, RouterId};
 use metaroute_policy::Sources;
 use std::{error::Error, path::Path, sync::Arc, time::Instant};
 
@@ -45,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let explain = ExplainQuery {
         router: network.get_router_name(RouterId(0)).into(),
-        destination: network.get_prefix(0).to_string(),
+        destination: network.get_prefix(DestinationId(0)).to_string(),
     };
     let sweep = SweepQuery { kinds: vec![FailureKind::Link], ..Default::default() };
     for (name, policy, task) in [

@@ -154,7 +154,7 @@ mod tests {
                 &network,
             )
             .unwrap();
-            Simulation::converge(model, &[0], &Default::default())
+            Simulation::converge(model, &[DestinationId(0)], &Default::default())
         });
         assert_eq!(find_mismatch(&recomputed, std::slice::from_ref(&recomputed)), None);
         assert!(find_mismatch(&recomputed, &[recomputed.clone(), outdated]).unwrap().contains("10.0.0.0/8 at b"));

@@ -119,8 +119,8 @@ impl InventoryLayout {
             lock_entry().insert((inventory.clone(), layout)).clone()
         });
         let mut destinations = layout.list_destinations(slices);
-        let added = inventory.list_destinations().end..network.list_destinations().end;
-        destinations.extend(added.filter(|&destination| slices.owns_item(destination)));
+        let added = (inventory.destination_count()..network.destination_count()).map(DestinationId::from_index);
+        destinations.extend(added.filter(|&destination| slices.owns_item(destination.0)));
         destinations
     }
 }

@@ -33,7 +33,7 @@ pub(crate) fn list_own_routes(
         (Some(component.rank_value(value) - 1), members.sorted().dedup().collect())
     };
     let mut routes = vec![OwnRoutes::new(); network.router_count()];
-    for (&prefix, destination) in network.prefixes().iter().zip(0..).sorted_unstable() {
+    for (&prefix, destination) in network.prefixes().iter().zip(network.list_destinations()).sorted_unstable() {
         let version = if prefix.addr().is_ipv4() { 4 } else { 6 };
         for &origination in network.get_originations(destination) {
             if let Ok(weight) = program.originate(&OriginContext { program, bindings, origination, prefix }) {

@@ -208,8 +208,10 @@ impl Graph {
     /// Returns the full graph with the schedule, the prefilters, the mean loads and the permissive arcs that it learns
     /// from a few destinations, spread evenly over those that have an origination.
     fn apply_samples(&self, model: &Model) -> Self {
-        let (network, count) = (model.network(), model.network().destination_count() as DestinationId);
-        let find_sample = |start| (start..count).find(|&destination| !network.get_originations(destination).is_empty());
+        let (network, count) = (model.network(), model.network().destination_count() as u32);
+        let find_sample = |start| {
+            (start..count).map(DestinationId).find(|&destination| !network.get_originations(destination).is_empty())
+        };
         let samples = (0..count).step_by(count as usize / SAMPLE_COUNT + 1).filter_map(find_sample).collect_vec();
         let classes = Classes::new_unordered(model, &samples);
         let mut block = Block::new(model, self);

@@ -14,7 +14,7 @@ pub(crate) fn recheck_table(
 ) -> Vec<(RouterId, ViolationKind)> {
     let router_count = model.network().router_count();
     let mut recheck = Recheck { model, destination, table, weights: Default::default() };
-    let routers = (destination as usize % stride..router_count).step_by(stride).map(RouterId::from_index);
+    let routers = (destination.index() % stride..router_count).step_by(stride).map(RouterId::from_index);
     routers.filter_map(|router| Some((router, recheck.find_violation(router)?))).collect()
 }
 

@@ -69,8 +69,8 @@ impl<'a> Translation<'a> {
     #[inline]
     pub(crate) fn find_old_destination(&self, destination: DestinationId) -> Option<DestinationId> {
         let (old, new) = (self.old.prefixes(), self.new.prefixes());
-        let is_same = std::ptr::eq(old, new) || old.get(destination as usize) == Some(&new[destination as usize]);
-        if is_same { Some(destination) } else { self.old.find_destination(&new[destination as usize]) }
+        let is_same = std::ptr::eq(old, new) || old.get(destination.index()) == Some(&new[destination.index()]);
+        if is_same { Some(destination) } else { self.old.find_destination(&new[destination.index()]) }
     }
 
     /// Returns the groups of an old schedule in the new network. A new router joins the group of a neighbor.

@@ -8,7 +8,7 @@ use bgpkit_parser::models::{Community, MetaCommunity};
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::{Network, NetworkFiles, RouterId, parse_integer, parse_prefix, parse_table};
+use metaroute_network::{DestinationId, Network, NetworkFiles, RouterId, parse_integer, parse_prefix, parse_table};
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use std::{net::IpAddr, path::Path};
 
@@ -179,7 +179,7 @@ fn format_destinations(
             .expect("writing to memory succeeds")
     };
     write_row(["prefix", "router"], columns.clone());
-    for (destination, prefix) in (0..).zip(network.prefixes()) {
+    for (destination, prefix) in (0..).map(DestinationId).zip(network.prefixes()) {
         for &origination in network.get_originations(destination).iter().filter(|row| !neighbors.contains(&row.router))
         {
             let cells =

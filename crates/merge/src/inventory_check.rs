@@ -7,7 +7,7 @@ use crate::conflict::merge_value;
 use crate::{Conflict, Excerpt};
 use foldhash::HashSet;
 use itertools::Itertools;
-use metaroute_network::{DEMANDS_FILE, Network};
+use metaroute_network::{DEMANDS_FILE, DestinationId, Network};
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
@@ -98,7 +98,9 @@ fn list_link_values<'a>(network: &'a Network, name: &str) -> impl Iterator<Item 
     })
 }
 
-fn list_origination_values((network, destination): (&Network, u32)) -> impl Iterator<Item = (ValueKey<'_>, &str)> {
+fn list_origination_values(
+    (network, destination): (&Network, DestinationId),
+) -> impl Iterator<Item = (ValueKey<'_>, &str)> {
     let [.., (_, columns)] = network.list_columns();
     network.get_originations(destination).iter().flat_map(move |&origination| {
         let router = network.get_router_name(origination.router);

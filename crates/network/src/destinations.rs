@@ -29,7 +29,7 @@ impl From<Vec<IpNet>> for PrefixTable {
     fn from(prefixes: Vec<IpNet>) -> Self {
         let index_tail = || {
             let sorted_count = prefixes.chunk_by(|first, second| first < second).next().map_or(0, <[_]>::len);
-            prefixes[sorted_count..].iter().copied().zip(sorted_count as DestinationId..).collect()
+            prefixes[sorted_count..].iter().copied().zip((sorted_count..).map(DestinationId::from_index)).collect()
         };
         let (appended, hashes) = rayon::join(index_tail, || hash_prefixes(&prefixes));
         Self { prefixes, hashes, appended }
@@ -46,11 +46,11 @@ impl PrefixTable {
     pub(crate) fn find_destination(&self, prefix: &IpNet) -> Option<DestinationId> {
         let sorted = &self.prefixes[..self.prefixes.len() - self.appended.len()];
         let index = sorted.binary_search(prefix).ok();
-        index.map(|index| index as DestinationId).or_else(|| self.appended.get(prefix).copied())
+        index.map(DestinationId::from_index).or_else(|| self.appended.get(prefix).copied())
     }
 
     pub(crate) fn append_prefix(&mut self, prefix: IpNet) {
-        self.appended.insert(prefix, self.prefixes.len() as DestinationId);
+        self.appended.insert(prefix, DestinationId::from_index(self.prefixes.len()));
         self.hashes.push(hash_prefix(&mut String::new(), &prefix));
         self.prefixes.push(prefix);
     }
@@ -74,11 +74,11 @@ pub(crate) struct OriginTable {
 impl OriginTable {
     #[inline]
     pub(crate) fn get_originations(&self, destination: DestinationId) -> &[Origination] {
-        self.sets.get(self.set_ids[destination as usize])
+        self.sets.get(self.set_ids[destination.index()])
     }
 
     pub(crate) fn set_originations(&mut self, destination: DestinationId, originations: &[Origination]) {
-        self.set_ids[destination as usize] = self.sets.intern(originations);
+        self.set_ids[destination.index()] = self.sets.intern(originations);
     }
 
     pub(crate) fn append_destination(&mut self, origination: Origination) {

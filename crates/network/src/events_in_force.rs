@@ -115,8 +115,8 @@ impl Network {
         let (prefix, loaded) = (self.get_prefix(destination), self.origins.original());
         let current = self.get_originations(destination);
         let is_fully_withdrawn = self.origins.full_withdrawals.contains(&destination);
-        let original = match (destination as usize).checked_sub(loaded.set_ids.len()) {
-            None if loaded.set_ids[destination as usize] == self.get_origin_set(destination) && !is_fully_withdrawn => {
+        let original = match destination.index().checked_sub(loaded.set_ids.len()) {
+            None if loaded.set_ids[destination.index()] == self.get_origin_set(destination) && !is_fully_withdrawn => {
                 return;
             }
             None => loaded.get_originations(destination),

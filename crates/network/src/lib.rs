@@ -72,8 +72,11 @@ define_id! {
     RouterId
 }
 
-/// The index of a prefix: those of `destinations.csv` in ascending order, then those that events added.
-pub type DestinationId = u32;
+define_id! {
+    /// The index of a prefix: those of `destinations.csv` in ascending order, then those that events added.
+    DestinationId
+}
+
 /// Identifies a distinct tuple of attribute cells.
 pub type ProfileId = u32;
 /// Identifies a distinct list of originations within one [`Network`].

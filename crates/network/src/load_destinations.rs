@@ -9,7 +9,7 @@ use crate::destinations::{OriginTable, Origination, PrefixTable};
 use crate::interner::Interner;
 use crate::routers::Routers;
 use crate::schema::DESTINATIONS_FILE;
-use crate::{NetworkError, OriginSetId, Problem, RouterId, parse_prefix};
+use crate::{DestinationId, NetworkError, OriginSetId, Problem, RouterId, parse_prefix};
 use ipnet::IpNet;
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -98,7 +98,7 @@ pub(crate) fn parse_destinations(text: &str, routers: &Routers) -> Result<(Prefi
     let (prefixes, mut origins) = Runs::merge_chunks(chunks).group_by_prefix();
     origins.attributes.collect_warnings(&file);
     if origins.sets.iter().any(|set| find_repeated_router(set).is_some()) {
-        for (destination, &prefix) in (0..).zip(&prefixes) {
+        for (destination, &prefix) in (0..).map(DestinationId).zip(&prefixes) {
             if let Some(router) = find_repeated_router(origins.get_originations(destination)) {
                 check_single_row(&file, prefix, routers.names.get_text(router.0))?;
             }

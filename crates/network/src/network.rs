@@ -173,8 +173,10 @@ impl Network {
     }
 
     /// Returns every destination, including withdrawn ones.
-    pub fn list_destinations(&self) -> std::ops::Range<DestinationId> {
-        0..self.destination_count() as DestinationId
+    pub fn list_destinations(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = DestinationId> + ExactSizeIterator + Clone + use<> {
+        DestinationId::list_first(self.destination_count())
     }
 
     /// Returns the prefix of each destination.
@@ -186,7 +188,7 @@ impl Network {
     /// Returns the prefix of `destination`.
     #[inline]
     pub fn get_prefix(&self, destination: DestinationId) -> IpNet {
-        self.prefixes()[destination as usize]
+        self.prefixes()[destination.index()]
     }
 
     /// Finds the destination that has exactly this prefix.
@@ -203,7 +205,7 @@ impl Network {
     /// Returns `h(prefix) | 1`, the digest factor of `destination`.
     #[inline]
     pub fn get_prefix_hash(&self, destination: DestinationId) -> u64 {
-        self.prefixes.hashes[destination as usize]
+        self.prefixes.hashes[destination.index()]
     }
 
     /// Returns the originations of `destination`, sorted by router, including those of crashed routers.
@@ -225,13 +227,13 @@ impl Network {
     /// Returns an id that is equal for two destinations if and only if their originations are.
     #[inline]
     pub fn get_origin_set(&self, destination: DestinationId) -> OriginSetId {
-        self.origins.set_ids[destination as usize]
+        self.origins.set_ids[destination.index()]
     }
 
     /// As [`Self::get_origin_set`] with no events. Returns `None` if an event has added `destination`.
     #[inline]
     pub fn get_inventory_origin_set(&self, destination: DestinationId) -> Option<OriginSetId> {
-        self.origins.original().set_ids.get(destination as usize).copied()
+        self.origins.original().set_ids.get(destination.index()).copied()
     }
 
     /// Returns an exclusive upper bound of [`Self::get_origin_set`]. Not every id below it is in use.

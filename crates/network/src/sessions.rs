@@ -4,7 +4,9 @@ use itertools::Itertools;
 use metaroute_policy::{ANNOUNCED, AttributeSource, ComponentValue, Program, STAGE, poll_cancellation};
 
 use crate::schema::LINKS_FILE;
-use crate::{ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Problem, RouterId, parse_integer};
+use crate::{
+    ArcContext, ArcId, Bindings, DestinationId, Network, NetworkError, OriginContext, Problem, RouterId, parse_integer,
+};
 
 pub(crate) const LIMIT_COLUMN: &str = "max_prefixes";
 
@@ -60,7 +62,7 @@ impl Network {
         sessions
             .iter_mut()
             .for_each(|session| by_sender.entry(self.get_sender(session.arc)).or_default().push(session));
-        for (destination, &prefix) in (0..).zip(self.prefixes()) {
+        for (destination, &prefix) in (0..).map(DestinationId).zip(self.prefixes()) {
             poll_cancellation();
             for &origination in self.get_originations(destination) {
                 let Some(sessions) = by_sender.get_mut(&origination.router) else { continue };

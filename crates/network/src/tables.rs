@@ -150,7 +150,7 @@ impl Network {
         let mut equal_sets = vec![None; self.origin_set_count()];
         let mut find_equal_set = move |destination: DestinationId| {
             let prefix = self.get_prefix(destination);
-            let has_same_id = other.prefixes().get(destination as usize) == Some(&prefix);
+            let has_same_id = other.prefixes().get(destination.index()) == Some(&prefix);
             let counterpart = if has_same_id { destination } else { other.find_destination(&prefix)? };
             let (own, others) = (self.get_originations(destination), other.get_originations(counterpart));
             let (known, set) =

@@ -38,7 +38,7 @@ mod tests {
 
     use metaroute_engine::Selection::{Learned, Originated};
     use metaroute_engine::ViolationKind::{ForwardingLoop, NotBest, WrongExtension};
-    use metaroute_network::{ArcId, Network};
+    use metaroute_network::{ArcId, DestinationId, Network};
 
     use super::*;
 
@@ -49,7 +49,7 @@ mod tests {
             Network::from_csv("name\na\nb\nc", "router,neighbor\nb,a\nc,a\nc,b", "prefix,router\n10.0.0.0/8,a")
                 .unwrap();
         let bindings = network.bind(&policy.program).unwrap();
-        let rules = Rules::new(&policy.program, &network, &bindings, 0);
+        let rules = Rules::new(&policy.program, &network, &bindings, DestinationId(0));
         let stable = rules.restore_routes(&[Originated, Learned(ArcId(0)), Learned(ArcId(2))]);
         assert_eq!(audit_routes(&rules, &stable).violations, []);
 

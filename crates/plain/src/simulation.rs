@@ -92,7 +92,7 @@ impl Simulation {
     }
 
     fn find_table(&self, destination: DestinationId) -> Option<&Arc<Table>> {
-        self.tables.get(destination as usize)?.as_ref()
+        self.tables.get(destination.index())?.as_ref()
     }
 }
 
@@ -131,7 +131,7 @@ impl<'a> Phase<'a> {
             if let Some(table) = result.table {
                 let prefix_hash = destinations.iter().map(|&id| network.get_prefix_hash(id)).fold(0, u64::wrapping_add);
                 totals += table.findings.compute_totals(destinations, prefix_hash, live_count as u64);
-                destinations.iter().for_each(|&destination| tables[destination as usize] = Some(table.clone()));
+                destinations.iter().for_each(|&destination| tables[destination.index()] = Some(table.clone()));
             }
         }
         totals.class_count = classes.len() as u64;

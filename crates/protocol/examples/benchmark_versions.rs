@@ -8,7 +8,7 @@ use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
 
 use anyhow::Context;
 use metaroute_engine::{Model, Progress, Simulation};
-use metaroute_network::Network;
+use metaroute_network::{DestinationId, Network};
 use metaroute_policy::{Sources, compile, ir::CompiledPolicy};
 use metaroute_protocol::{Blob, BlobPatch, Bytes};
 
@@ -62,7 +62,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         .map_err(|error| format!("{error:#}").into())
 }
 
-fn list_destinations(network: &Network, slice_count: u64) -> Vec<u32> {
+fn list_destinations(network: &Network, slice_count: u64) -> Vec<DestinationId> {
     let is_in_slice = |&destination: &_| {
         let first = network.get_originations(destination).first();
         first.is_some_and(|first| network.get_origin_hash(first.router).is_multiple_of(slice_count))

@@ -73,7 +73,7 @@ impl PhaseReport {
 }
 
 fn describe_violation(violation: &Violation, network: &Network) -> String {
-    let prefix = network.prefixes().get(violation.destination as usize);
+    let prefix = network.prefixes().get(violation.destination.index());
     let prefix = prefix.map_or("a prefix that an event announced".into(), ToString::to_string);
     format!("{prefix} at {}: {}", network.get_router_name(violation.router), violation.kind)
 }

@@ -5,13 +5,14 @@ use itertools::Itertools;
 use metaroute_network::{DestinationId, Network};
 use metaroute_policy::PrefixRange;
 
-/// The nesting of distinct prefixes. `parents` and `has_packets` are in the order of the input.
+/// The nesting of distinct prefixes. `parents` and `has_packets` are in the order of the input, and a
+/// [`DestinationId`] is an index of the input.
 pub struct PrefixTree {
     pub sorted_prefixes: Vec<IpNet>,
     /// The index of each of `sorted_prefixes`.
     order: Vec<usize>,
     /// The index of the longest prefix that covers each one.
-    pub parents: Vec<Option<u32>>,
+    pub parents: Vec<Option<DestinationId>>,
     /// Whether each prefix has an address that no longer one contains.
     pub has_packets: Vec<bool>,
 }
@@ -29,7 +30,7 @@ impl PrefixTree {
             let host_mask = u128::MAX.unbounded_shr(u128::BITS - host_bit_count);
             while ancestors.pop_if(|(ancestor, _)| !prefixes[*ancestor].contains(&prefix)).is_some() {}
             if let Some((parent, remainder)) = ancestors.last_mut() {
-                parents[index] = Some(*parent as u32);
+                parents[index] = Some(DestinationId::from_index(*parent));
                 has_packets[*parent] = *remainder > host_mask;
                 *remainder = remainder.saturating_sub(host_mask + 1);
             }
@@ -40,8 +41,8 @@ impl PrefixTree {
 
     /// Returns `index`, then the indexes of the prefixes that cover it, longest first.
     #[inline]
-    pub fn list_matches(&self, index: u32) -> impl Iterator<Item = u32> + Clone {
-        std::iter::successors(Some(index), |&index| self.parents[index as usize])
+    pub fn list_matches(&self, index: DestinationId) -> impl Iterator<Item = DestinationId> + Clone {
+        std::iter::successors(Some(index), |&index| self.parents[index.index()])
     }
 
     /// Returns the index of each prefix that is equal to `block` or more specific, with that prefix, in ascending order.
@@ -69,8 +70,12 @@ impl PrefixTree {
         if subtree.has_packets[indexes.len()] {
             return self.find_longest_match(block).into_iter().collect();
         }
-        let is_outermost = |id| subtree.list_matches(id).filter(|&id| subtree.has_packets[id as usize]).eq([id]);
-        indexes.into_iter().zip(0..).filter_map(|(index, id)| is_outermost(id).then_some(index)).collect()
+        let is_outermost = |id| subtree.list_matches(id).filter(|&id| subtree.has_packets[id.index()]).eq([id]);
+        indexes
+            .into_iter()
+            .zip((0..).map(DestinationId))
+            .filter_map(|(index, id)| is_outermost(id).then_some(index))
+            .collect()
     }
 
     /// Returns the index of the longest prefix that is equal to `target` or covers it.
@@ -109,6 +114,9 @@ mod tests {
             ["::/0", "::/1", "8000::/1", "::/128", "10.0.0.2/31", "10.0.0.0/30", "10.0.0.0/32", "10.0.0.1/32"];
         let tree = PrefixTree::new(&prefixes.map(|prefix| prefix.parse().unwrap()));
         assert_eq!(tree.has_packets, [false, true, true, true, true, false, true, true]);
-        assert_eq!(tree.parents, [None, Some(0), Some(0), Some(1), Some(5), None, Some(5), Some(5)]);
+        assert_eq!(
+            tree.parents,
+            [None, Some(0), Some(0), Some(1), Some(5), None, Some(5), Some(5)].map(|id| id.map(DestinationId))
+        );
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_network::{Event, Network, NetworkFiles, RouterId};
+use metaroute_network::{DestinationId, Event, Network, NetworkFiles, RouterId};
 use metaroute_policy::{Policy, Sources, compile};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -166,7 +166,7 @@ impl EditSequence {
     /// Inserts a VRP for a destination or its parent block. It often names the AS of an origin.
     fn insert_vrp(&mut self) {
         let (network, rng) = (&self.network, &mut self.rng);
-        let destination = rng.random_range(network.list_destinations());
+        let destination = DestinationId(rng.random_range(0..network.destination_count() as u32));
         let (prefix, origin) = (network.get_prefix(destination), network.get_originations(destination).choose(rng));
         let asn = origin
             .filter(|_| rng.random_bool(0.7))

@@ -42,7 +42,7 @@ impl Oracle {
 
     /// `None` if `destination` is prohibited at `router`, or `router` is not live.
     pub fn get_route(&self, router: RouterId, destination: DestinationId) -> Option<&OracleRoute> {
-        self.routes[destination as usize][router.index()].as_ref()
+        self.routes[destination.index()][router.index()].as_ref()
     }
 
     /// The selection that [`Self::get_route`] stands for.

@@ -1,6 +1,6 @@
 //! The generators yield valid input that covers the language, and routes that are worth comparing.
 
-use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_testing::*;
 
 const SCALES: [Scale; 3] = [Scale::Small, Scale::Medium, Scale::Large];
@@ -56,6 +56,6 @@ fn oracle_breaks_ties_by_origination_then_name_then_row() {
     let destinations = "prefix,router,cost\n10.0.0.0/8,a,0\n10.0.0.0/8,b,2\n10.0.0.0/8,c,1";
     let oracle =
         Oracle::solve(&policy.program, &Network::from_csv("name\nd\nc\nb\na\ne", links, destinations).unwrap());
-    let paths: Vec<_> = (0..5).map(RouterId).map(|router| oracle.get_path(router, 0)).collect();
+    let paths: Vec<_> = (0..5).map(RouterId).map(|router| oracle.get_path(router, DestinationId(0))).collect();
     assert_eq!(paths, [Some(vec![]), Some(vec![ArcId(6)]), Some(vec![]), Some(vec![ArcId(3), ArcId(6)]), None]);
 }

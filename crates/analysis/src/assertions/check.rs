@@ -217,7 +217,7 @@ impl Checks {
     pub(crate) fn applies_to(&self, index: usize, destination: DestinationId) -> bool {
         match self.items[index].judges_packets {
             true => {
-                self.tree.has_packets[destination as usize]
+                self.tree.has_packets[destination.index()]
                     && (self.selects_packets(index, destination) || self.is_fallback(index, destination))
             }
             false => self.selection.get_checks(destination).contains(index),
@@ -238,8 +238,8 @@ impl Checks {
         destination: DestinationId,
     ) -> impl Iterator<Item = DestinationId> {
         std::iter::successors(Some(destination), |&child| {
-            self.tree.parents[child as usize].filter(|&parent| {
-                !self.tree.has_packets[parent as usize] || self.owners.is_announced_within_assignment(child)
+            self.tree.parents[child.index()].filter(|&parent| {
+                !self.tree.has_packets[parent.index()] || self.owners.is_announced_within_assignment(child)
             })
         })
     }

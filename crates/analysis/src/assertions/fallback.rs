@@ -47,12 +47,12 @@ impl Assertion {
 /// Returns the prefixes that events announced within `block`, and that take its packets from a destination of the
 /// inventory other than a default route.
 fn list_announced_prefixes(network: &Network, tree: &PrefixTree, block: IpNet) -> impl Iterator<Item = IpNet> {
-    let (inventory, forwarding_indexes) =
-        (network.without_events().list_destinations(), tree.list_forwarding_prefixes(block));
+    let (inventory_count, forwarding_indexes) =
+        (network.without_events().destination_count(), tree.list_forwarding_prefixes(block));
     tree.list_prefixes_within(block).filter_map(move |(index, prefix)| {
-        let id = tree.list_matches(index as DestinationId).find(|id| inventory.contains(id))?;
+        let id = tree.list_matches(DestinationId::from_index(index)).find(|id| id.index() < inventory_count)?;
         let assignment = network.get_prefix(id);
-        let has_packets = || assignment.contains(&block) || forwarding_indexes.contains(&(id as usize));
+        let has_packets = || assignment.contains(&block) || forwarding_indexes.contains(&id.index());
         (assignment != prefix && assignment.prefix_len() > 0 && has_packets()).then_some(prefix)
     })
 }

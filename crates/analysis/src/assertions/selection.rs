@@ -53,6 +53,6 @@ impl SelectionIndex {
     /// Returns the checks whose list contains the prefix of `destination`.
     #[inline]
     pub(super) fn get_checks(&self, destination: DestinationId) -> &FixedBitSet {
-        &self.sets[self.set_ids[destination as usize] as usize]
+        &self.sets[self.set_ids[destination.index()] as usize]
     }
 }

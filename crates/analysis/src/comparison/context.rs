@@ -89,7 +89,7 @@ impl<'a> PathComparison<'a> {
             let (checks, destination) = (&self.sides[side].index.checks, prefix.destinations[side]?);
             let prefixes =
                 checks.list_represented_destinations(destination).map(|id| self.pair.networks[side].get_prefix(id));
-            Some((checks.tree.has_packets[destination as usize], prefixes.collect::<smallvec::SmallVec<[_; 2]>>()))
+            Some((checks.tree.has_packets[destination.index()], prefixes.collect::<smallvec::SmallVec<[_; 2]>>()))
         };
         Arc::ptr_eq(&self.sides[OLD].index, &self.sides[NEW].index) || list_selectors(OLD) == list_selectors(NEW)
     }

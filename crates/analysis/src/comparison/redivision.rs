@@ -45,7 +45,7 @@ impl RedividedDemands {
             let Some(index) = DemandIndex::new(source, network, &side.index.checks.tree) else { continue };
             for &destination in side.classes.simulations[0].classes().iter().flatten() {
                 for (target, demand) in
-                    index.list_demands(destination as usize).filter(|&(target, _)| targets.contains(target as usize))
+                    index.list_demands(destination.index()).filter(|&(target, _)| targets.contains(target as usize))
                 {
                     let forwarding = side.classes.get_forwarding(side.classes.get_class(destination), true);
                     if let Some(path) =

@@ -105,7 +105,7 @@ impl Side {
         let needs_parent = |table: &Table| table.routed_count() < live_count;
         let classes =
             (0..).zip(simulation.classes().iter()).filter(|&(class, _)| needs_parent(simulation.get_table(class)));
-        let parents = classes.flat_map(|(_, members)| members).filter_map(|&id| index.checks.tree.parents[id as usize]);
+        let parents = classes.flat_map(|(_, members)| members).filter_map(|&id| index.checks.tree.parents[id.index()]);
         let (destinations, previous) =
             (parents.chain(extra_destinations.iter().copied()), base.and_then(|base| base.classes.simulations.get(1)));
         let simulations =

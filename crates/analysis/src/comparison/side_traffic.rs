@@ -39,7 +39,7 @@ impl Side {
         let sums = groups.par_iter().fold(Flows::default, |mut flows, group| {
             poll_cancellation();
             let forwarding = self.classes.get_forwarding(self.classes.get_class(group[0]), true);
-            let demands = group.iter().flat_map(|&id| index.list_demands(id as usize));
+            let demands = group.iter().flat_map(|&id| index.list_demands(id.index()));
             demands.for_each(|(_, demand)| flows.add_demand(&forwarding, demand));
             flows
         });

@@ -42,7 +42,7 @@ impl<'a> PrefixCorrespondence<'a> {
     pub(crate) fn find_tree_index(&self, prefix: &PrefixPair) -> Option<usize> {
         match &self.merged_tree {
             Some(tree) => tree.sorted_prefixes.binary_search(&prefix.prefix).ok(),
-            None => prefix.destinations[NEW].map(|destination| destination as usize),
+            None => prefix.destinations[NEW].map(|destination| destination.index()),
         }
     }
 

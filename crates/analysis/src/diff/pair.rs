@@ -144,7 +144,7 @@ pub(crate) fn match_destination(
     other: &Network,
 ) -> Option<DestinationId> {
     let prefix = network.get_prefix(destination);
-    match other.prefixes().get(destination as usize) == Some(&prefix) {
+    match other.prefixes().get(destination.index()) == Some(&prefix) {
         true => Some(destination),
         false => other.find_destination(&prefix),
     }

@@ -192,7 +192,7 @@ impl<'a> SliceRun<'a> {
         }));
         let version = BaseVersion { policy: models[0].compiled_policy().clone(), network: base_network };
         let mut destinations = self.destinations.clone();
-        destinations.retain(|destination| network.list_destinations().contains(destination));
+        destinations.retain(|destination| destination.index() < network.destination_count());
         let base = bases.load_base(&version, &network, &self.slices, &destinations, progress)?;
         let model = derive_model(changed.model(), changed.model().compiled_policy(), &network);
         let Some(model) = self.record_error(None, "the policy does not fit", model)? else { return Ok(None) };
@@ -217,8 +217,9 @@ impl<'a> SliceRun<'a> {
             let old_network = scenario.network.clone();
             scenario.apply_phase(&events.file, phase)?;
             self.versions.clone_from(&scenario.versions);
-            let added = old_network.list_destinations().end..scenario.network.list_destinations().end;
-            self.destinations.extend(added.filter(|&destination| self.slices.owns_item(destination)));
+            let added =
+                (old_network.destination_count()..scenario.network.destination_count()).map(DestinationId::from_index);
+            self.destinations.extend(added.filter(|&destination| self.slices.owns_item(destination.0)));
 
             let start = Instant::now();
             let totals;
@@ -269,7 +270,7 @@ impl<'a> SliceRun<'a> {
             network: base.network.retain_required_events(base.policy.declarations()),
             ..base.clone()
         });
-        let destinations = self.destinations.iter().copied().filter(|id| network.list_destinations().contains(id));
+        let destinations = self.destinations.iter().copied().filter(|id| id.index() < network.destination_count());
         let run = DryRun { model, base, events: &EventScript::default(), on_phase: &|_| (), ..*self.inputs };
         let (mut output, _) = run.run_slices(&self.slices, destinations.collect(), bases)?;
         let mut comparison = output.states.remove(&Some(0)).expect("a run with a base compares phase 0").comparison;

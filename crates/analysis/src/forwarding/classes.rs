@@ -75,7 +75,7 @@ impl PacketClasses {
                 classes.push(PacketClass { table_index, parent: None, ownership });
                 for &destination in destinations {
                     ids[get_position(destination)] = table_index;
-                    let parent = tree.parents[destination as usize].filter(|_| needs_parent);
+                    let parent = tree.parents[destination.index()].filter(|_| needs_parent);
                     if parent.is_some() || owners.get_ownership(destination) != ownership {
                         nested.push((destination, table_index, parent));
                     }

@@ -116,7 +116,7 @@ pub(crate) fn find_owner(
     mut matches: impl Iterator<Item = DestinationId> + Clone,
 ) -> Option<(&Network, DestinationId)> {
     let is_assignment =
-        |id: &DestinationId| inventory.list_destinations().contains(id) && network.get_prefix(*id).prefix_len() > 0;
+        |id: &DestinationId| id.index() < inventory.destination_count() && network.get_prefix(*id).prefix_len() > 0;
     let assignment = matches.clone().find(is_assignment).map(|id| (inventory, id));
     assignment.or_else(|| Some((network, matches.find(|&id| !network.get_originations(id).is_empty())?)))
 }
@@ -144,14 +144,14 @@ pub(crate) struct Owners {
     /// By destination: an index into `ownerships`.
     ownership_ids: Vec<u32>,
     /// The destinations from this id on were added by events.
-    inventory_count: DestinationId,
+    inventory_count: usize,
 }
 
 impl Owners {
     /// `candidates` includes covering destinations only where `needs_candidates`, because that splits packet classes.
     pub(crate) fn new(network: &Network, tree: &PrefixTree, needs_candidates: impl Fn(DestinationId) -> bool) -> Self {
         let (inventory, mut lists) = (network.without_events(), IndexSet::<Box<[Origin]>, _>::default());
-        let inventory_count = inventory.list_destinations().end;
+        let inventory_count = inventory.destination_count();
         // Events only append origin sets and profiles, so the inventory's ids are valid in `network`.
         let (mut list_ids, mut profiles) = (vec![None; network.origin_set_count()], foldhash::HashMap::default());
         let router_asns = network.list_routers().map(|id| read_router_asn(network, id)).collect_vec();
@@ -179,27 +179,27 @@ impl Owners {
         let mut plain_ids = vec![None; network.origin_set_count()];
         let find_ownership_id = |id| {
             let origin_set = network.get_origin_set(id);
-            match id < inventory_count && inventory.get_origin_set(id) == origin_set && !is_default_route(id) {
+            match id.index() < inventory_count && inventory.get_origin_set(id) == origin_set && !is_default_route(id) {
                 true => *plain_ids[origin_set as usize].get_or_insert_with(|| intern_ownership(id)),
                 false => intern_ownership(id),
             }
         };
         let mut ownership_ids = network.list_destinations().map(find_ownership_id).collect_vec();
-        let nested = network.list_destinations().filter(|&id| tree.parents[id as usize].is_some());
+        let nested = network.list_destinations().filter(|&id| tree.parents[id.index()].is_some());
         for destination in nested.filter(|&id| needs_candidates(id)) {
-            let get_ownership = |id: DestinationId| ownerships[ownership_ids[id as usize] as usize];
+            let get_ownership = |id: DestinationId| ownerships[ownership_ids[id.index()] as usize];
             let origins = tree.list_matches(destination).flat_map(|id| &lists[get_ownership(id).origins as usize]);
             let origins = origins.copied().sorted_unstable().dedup().collect();
             let ownership =
                 Ownership { candidates: lists.insert_full(origins).0 as OriginListId, ..get_ownership(destination) };
-            ownership_ids[destination as usize] = ownerships.insert_full(ownership).0 as u32;
+            ownership_ids[destination.index()] = ownerships.insert_full(ownership).0 as u32;
         }
         Self { lists, ownerships, ownership_ids, inventory_count }
     }
 
     #[inline]
     pub(crate) fn get_ownership(&self, destination: DestinationId) -> Ownership {
-        self.ownerships[self.ownership_ids[destination as usize] as usize]
+        self.ownerships[self.ownership_ids[destination.index()] as usize]
     }
 
     #[inline]
@@ -209,6 +209,6 @@ impl Owners {
 
     /// Returns whether an event added `destination` within addresses that the inventory assigns.
     pub(crate) fn is_announced_within_assignment(&self, destination: DestinationId) -> bool {
-        destination >= self.inventory_count && self.get_ownership(destination).is_assigned
+        destination.index() >= self.inventory_count && self.get_ownership(destination).is_assigned
     }
 }

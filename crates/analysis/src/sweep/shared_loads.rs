@@ -97,7 +97,7 @@ impl LoadSweep<'_> {
     /// Adds to the base's side of `output` the loads of the destinations that the change removes.
     pub(super) fn add_removed_loads(self, output: &mut SweepOutput) -> Result<()> {
         let (demands, mut destinations) = (self.plan.demands[BASE].clone(), list_removed_destinations(self.versions));
-        destinations.retain(|&id| demands.list_demands(id as usize).next().is_some());
+        destinations.retain(|&id| demands.list_demands(id.index()).next().is_some());
         if destinations.is_empty() {
             return Ok(());
         }
@@ -179,7 +179,7 @@ impl LoadSweep<'_> {
         mut destinations: Vec<DestinationId>,
         factors: &[(usize, i64)],
     ) -> Result<Arc<SweptLoads>> {
-        destinations.retain(|&id| self.plan.demands[CHANGE].list_demands(id as usize).next().is_some());
+        destinations.retain(|&id| self.plan.demands[CHANGE].list_demands(id.index()).next().is_some());
         if destinations.is_empty() || self.indexes.is_empty() {
             return Ok(loads);
         }

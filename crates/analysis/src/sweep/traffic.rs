@@ -51,7 +51,7 @@ impl BatchTraffic {
         let list_flows = |(group_index, group): (usize, &Group)| {
             let class = group.get_class(side_index)?;
             let destinations = group.members.iter().filter_map(|member| member.get_own_destination(side_index));
-            let demands = destinations.flat_map(|destination| demands.list_demands(destination as usize));
+            let demands = destinations.flat_map(|destination| demands.list_demands(destination.index()));
             let rates = demands.map(|(_, demand)| (demand.router, demand.rate)).into_grouping_map().sum();
             let forwarding = side.get_forwarding(class);
             let flows = rates.into_iter().sorted_unstable().map(|(router, rate)| {

@@ -2,7 +2,7 @@
 
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::{Demand, Network, Rate, RouterId};
+use metaroute_network::{Demand, DestinationId, Network, Rate, RouterId};
 use metaroute_selector::PrefixTree;
 use std::collections::BTreeMap;
 
@@ -114,7 +114,7 @@ fn divide_target(target: IpNet, inventory: &Network, tree: &PrefixTree, mut visi
     let mut fractions = BTreeMap::from([(longest_match, WHOLE)]);
     for (index, prefix) in longer {
         let fraction = WHOLE.unbounded_shr(u32::from(prefix.prefix_len() - target.prefix_len()));
-        fractions.entry(tree.parents[index].map(|parent| parent as usize)).and_modify(|rest| *rest -= fraction);
+        fractions.entry(tree.parents[index].map(DestinationId::index)).and_modify(|rest| *rest -= fraction);
         fractions.insert(Some(index), fraction);
     }
     let parts = fractions.into_iter().filter_map(|(index, fraction)| Some((index.filter(|_| fraction > 0)?, fraction)));

@@ -1,13 +1,13 @@
 use crate::support::*;
 use metaroute_analysis::*;
-use metaroute_network::{EventScript, Network, RouterId, ScriptLineKind};
+use metaroute_network::{DestinationId, EventScript, Network, RouterId, ScriptLineKind};
 
 #[test]
 fn report_does_not_depend_on_the_slice_count() {
     let generated = generate_files(1);
     let mut network = generated.files.parse().unwrap();
-    let [crashed, announcer] =
-        [0, 1].map(|index| network.get_router_name(network.get_originations(index)[0].router).to_owned());
+    let [crashed, announcer] = [0, 1]
+        .map(|index| network.get_router_name(network.get_originations(DestinationId(index))[0].router).to_owned());
     network.apply(&format!("router-crash {crashed}").parse().unwrap()).unwrap();
     let events = format!("{}\nannounce 9.0.0.0/8 {announcer} class=peer", generated.events);
     let assertions = "reachable\nmax hops 4\nonly-change 10.0.0.0/8\nprohibited to 9.0.0.0/8";

@@ -113,7 +113,7 @@ pub(crate) fn run_change([old_network, network]: [&Network; 2], job: &Job, slice
 /// Returns the path of every prefix at every live router. A prohibited one has an empty path.
 pub(crate) fn compute_routes(network: &Network, sources: &Sources) -> Routes {
     let model = Model::new(Arc::new(compile(sources).unwrap()), network.clone()).unwrap();
-    let destinations: Vec<_> = (0..network.destination_count() as u32).collect();
+    let destinations: Vec<_> = network.list_destinations().collect();
     let simulation = Simulation::converge(Arc::new(model), &destinations, &Progress::default());
     let lookups: Vec<_> = network.prefixes().iter().copied().map(Lookup::Prefix).collect();
     list_routes(

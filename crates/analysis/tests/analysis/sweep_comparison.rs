@@ -3,7 +3,7 @@
 use crate::support::*;
 use itertools::Itertools;
 use metaroute_analysis::*;
-use metaroute_network::{GeneratorOptions, Network, NetworkFiles, generate_network};
+use metaroute_network::{DestinationId, GeneratorOptions, Network, NetworkFiles, generate_network};
 use metaroute_policy::Sources;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -193,7 +193,10 @@ fn an_origin_filter_affects_only_the_prefixes_of_that_origin() {
     };
     for (condition, expected) in [("hops == 0", &[1][..]), ("hops <= 1", &[1, 2]), ("delay == 0", &[1, 2])] {
         let rule = format!(r#"deny neighbor.name == "a" and route.{condition} and not prefix in [10.0.0.0/8]"#);
-        assert_eq!(build_model("").list_affected_destinations(&build_model(&rule), &[0, 1, 2]), expected);
+        assert_eq!(
+            build_model("").list_affected_destinations(&build_model(&rule), &[0, 1, 2].map(DestinationId)),
+            Vec::from_iter(expected.iter().copied().map(DestinationId))
+        );
     }
 }
 

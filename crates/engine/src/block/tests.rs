@@ -5,7 +5,7 @@ use crate::simd::{InstructionSet, Word};
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT, PROHIBITED_SLOT};
 use crate::{Classes, LANE_COUNT, Model, Table, ViolationKind};
 use itertools::Itertools;
-use metaroute_network::{GeneratorOptions, Network, RouterId, generate_network};
+use metaroute_network::{DestinationId, GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_policy::{Sources, compile};
 use std::sync::Arc;
 
@@ -22,7 +22,7 @@ fn create_triangle() -> Model {
 }
 
 fn load_first_block(model: &Model) -> Block {
-    let classes = Classes::new(model, &(0..model.network().destination_count() as u32).collect_vec());
+    let classes = Classes::new(model, &model.network().list_destinations().collect_vec());
     let mut block = Block::new(model, model.full_graph());
     block.load_classes(
         model,
@@ -107,9 +107,9 @@ fn audit_finds_a_forwarding_loop() {
 #[test]
 fn recheck_finds_a_selection_that_is_not_best() {
     let model = create_triangle();
-    assert_eq!(recheck_table(&model, 0, &corrupt_slot(&model, RouterId(2), FIRST_ARC_SLOT), 1), []);
+    assert_eq!(recheck_table(&model, DestinationId(0), &corrupt_slot(&model, RouterId(2), FIRST_ARC_SLOT), 1), []);
     assert_eq!(
-        recheck_table(&model, 0, &corrupt_slot(&model, RouterId(2), FIRST_ARC_SLOT + 1), 1),
+        recheck_table(&model, DestinationId(0), &corrupt_slot(&model, RouterId(2), FIRST_ARC_SLOT + 1), 1),
         [(RouterId(2), ViolationKind::NotBest)]
     );
 }

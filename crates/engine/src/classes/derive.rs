@@ -88,7 +88,7 @@ impl<'a> SignatureMap<'a> {
         };
         let is_outdated = old.signatures.iter().map(has_removed_list).collect_vec();
         let mut is_changed = old.classes.iter().map(|class| is_outdated[class.signature as usize]).collect_vec();
-        let get_position = |destination: DestinationId| old.positions[destination as usize] as usize - 1;
+        let get_position = |destination: DestinationId| old.positions[destination.index()] as usize - 1;
         let mut added_ids = vec![0; old.assignments.len()];
         for (&destination, &id) in destinations.iter().zip(&self.added.ids).filter(|&(_, &id)| id != 0) {
             is_changed[old.assignments[get_position(destination)] as usize] = true;

@@ -126,14 +126,14 @@ impl Classes {
             self.push_class(class, destinations[class.start as usize..class.end as usize].iter().copied());
         }
         let mut positions = vec![0; network.destination_count()];
-        (1..).zip(&self.destinations).for_each(|(number, &destination)| positions[destination as usize] = number);
+        (1..).zip(&self.destinations).for_each(|(number, &destination)| positions[destination.index()] = number);
         self.assign_destinations(Arc::new(positions))
     }
 
     fn assign_destinations(self, positions: Arc<Vec<u32>>) -> Self {
         let mut assignments = vec![0; self.destinations.len()];
         for (class, destinations) in (0..).zip(self.iter()) {
-            destinations.iter().for_each(|&id| assignments[positions[id as usize] as usize - 1] = class);
+            destinations.iter().for_each(|&id| assignments[positions[id.index()] as usize - 1] = class);
         }
         Self { positions, assignments, ..self }
     }
@@ -155,7 +155,7 @@ impl Classes {
     /// Returns a distinct index below [`Self::destination_count`] for each destination that was partitioned.
     #[inline]
     pub fn get_position(&self, destination: DestinationId) -> Option<usize> {
-        (*self.positions.get(destination as usize)? as usize).checked_sub(1)
+        (*self.positions.get(destination.index())? as usize).checked_sub(1)
     }
 
     pub fn destination_count(&self) -> usize {

@@ -107,7 +107,7 @@ mod tests {
     use crate::{CheckpointId, InitialState, MissingSessions, Model, Shard, ShardId, ShardPlan, ShardRun, ShardSetup};
     use crate::{OpenGroup, Violation, ViolationKind};
     use itertools::Itertools;
-    use metaroute_network::{Event, GeneratorOptions, Network, RouterId, generate_network};
+    use metaroute_network::{DestinationId, Event, GeneratorOptions, Network, RouterId, generate_network};
     use metaroute_testing::compile_policy;
     use std::sync::Arc;
 
@@ -146,9 +146,10 @@ mod tests {
         let scrub_in_turn = |shard| (0..SCRUB_DIVISOR).flat_map(|_| list_scrubbed_blocks(shard)).unique().count();
         assert_eq!(scrub_in_turn(&first), block_count);
 
-        network.apply(&Event::Withdraw { prefix: network.get_prefix(0), router: None }).unwrap();
+        network.apply(&Event::Withdraw { prefix: network.get_prefix(DestinationId(0)), router: None }).unwrap();
         let second = converge_shard(&network, Some(&first));
-        let (scrubbed, (changed, _)) = (list_scrubbed_blocks(&second), second.context.setup.find_position(0).unwrap());
+        let (scrubbed, (changed, _)) =
+            (list_scrubbed_blocks(&second), second.context.setup.find_position(DestinationId(0)).unwrap());
         assert_eq!(scrubbed.len(), MIN_SCRUB_COUNT);
         assert!(scrubbed.into_iter().chain(list_scrubbed_blocks(&second)).contains(&changed));
         assert_eq!(scrub_in_turn(&second), second.checkpoint.blocks.len());
@@ -163,7 +164,10 @@ mod tests {
         assert!(stored.selections == SparseMasks::from_dense(&[1, 0, 0, 0, 1, 0, 0, 1, 0]));
         stored.selections = SparseMasks::from_dense(&[1, 0, 0, 0, 1, 0, 0, 0, 1]);
         let violations = shard.scrub_blocks(0).totals.violations;
-        assert_eq!(violations, [Violation { kind: ViolationKind::NotBest, router: RouterId(2), destination: 0 }]);
+        assert_eq!(
+            violations,
+            [Violation { kind: ViolationKind::NotBest, router: RouterId(2), destination: DestinationId(0) }]
+        );
     }
 
     #[test]
@@ -188,7 +192,7 @@ mod tests {
         assert_eq!(totals.routed_count, 2, "the prefilter must refuse the route of `c`");
         assert_eq!(
             totals.violations,
-            [Violation { kind: ViolationKind::NotBest, router: RouterId(2), destination: 0 }]
+            [Violation { kind: ViolationKind::NotBest, router: RouterId(2), destination: DestinationId(0) }]
         );
     }
 }

@@ -6,7 +6,7 @@ use super::{
 };
 use super::{ShardId, UpdateError};
 use crate::{Model, Selection};
-use metaroute_network::{Network, RouterId};
+use metaroute_network::{DestinationId, Network, RouterId};
 use metaroute_testing::compile_policy;
 use std::sync::Arc;
 
@@ -123,5 +123,5 @@ fn a_router_refuses_a_path_that_contains_it() {
     let [(ShardId(2), message)] = &messages[..] else { panic!("expected one message, to shard 2: {messages:?}") };
     let header = UpdateHeader::decode(&mut read_section(&mut &message[..]).unwrap().1).unwrap();
     assert_eq!((header.router, header.withdrawn, header.offered), (RouterId(1), 1, 0));
-    assert_eq!(run.finish().get_selection(RouterId(1), 0), Selection::Prohibited);
+    assert_eq!(run.finish().get_selection(RouterId(1), DestinationId(0)), Selection::Prohibited);
 }

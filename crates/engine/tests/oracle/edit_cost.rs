@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_engine::{Classes, Model, Progress, Simulation};
-use metaroute_network::{GeneratorOptions, Network, generate_network};
+use metaroute_network::{DestinationId, GeneratorOptions, Network, generate_network};
 use metaroute_policy::{Cancellation, Policy, Sources, compile};
 use metaroute_testing::{LongLists, create_rng, for_each_seed};
 
@@ -46,7 +46,7 @@ fn new_entry_of_a_large_table_runs_only_the_class_that_it_covers() {
     let network = create_network();
     let blocks = (0..20_000).map(|index| format!("100.{}.{}.0/24", index / 256, index % 256)).collect_vec();
     let vrps: String = blocks.iter().zip(1..).map(|(block, asn)| format!("AS{asn},{block},24\n")).collect();
-    let (vrps, prefix) = (format!("ASN,IP Prefix,Max Length\n{vrps}"), network.get_prefix(7));
+    let (vrps, prefix) = (format!("ASN,IP Prefix,Max Length\n{vrps}"), network.get_prefix(DestinationId(7)));
     let tables = [
         (
             "rpki_invalid(\"vrps.csv\", route.origin_as)",
@@ -69,7 +69,8 @@ fn new_entry_of_a_large_table_runs_only_the_class_that_it_covers() {
 fn cost_and_digest_do_not_depend_on_how_a_policy_is_written() {
     let network = create_network();
     let list_forms = |destinations: &[u32]| {
-        let list = format!("[{}] exact", destinations.iter().map(|&id| network.get_prefix(id)).format(", "));
+        let list =
+            format!("[{}] exact", destinations.iter().map(|&id| network.get_prefix(DestinationId(id))).format(", "));
         let rules =
             format!("deny link.relation == peer and route.hops > 3  deny link.relation != peer and prefix in {list}");
         let inlined = format_filter(&rules);
@@ -110,7 +111,7 @@ fn rule_for_one_origin_as_runs_only_the_classes_that_originate_it() {
             .map(|entry| network.get_router_attribute(entry.router, "asn").unwrap())
     };
     let (asn, base) = (
-        list_asns(7).next().unwrap(),
+        list_asns(DestinationId(7)).next().unwrap(),
         converge_simulation(&compile_files(&format_filter("deny false"), &[]), &network),
     );
     let expected = base.classes().iter().filter(|destinations| list_asns(destinations[0]).contains(&asn)).count();
@@ -156,7 +157,7 @@ fn links_share_a_group_of_rules_only_if_it_cannot_tell_them_apart() {
     let options = GeneratorOptions { destination_count: 4, ..GeneratorOptions::SMALL };
     let network: Network = generate_network(options).unwrap().files.parse().unwrap();
     let format_rule = |(index, comparison): (u32, &str)| {
-        let (metric, prefix) = (index * 7 % 101, network.get_prefix(index % 4));
+        let (metric, prefix) = (index * 7 % 101, network.get_prefix(DestinationId(index % 4)));
         let action = if index % 300 == 0 { "(if link.metric == 10 then keep else add link.delay_us)" } else { "add 1" };
         format!("if link.metric {comparison} {metric} and prefix in [{prefix}] then {action} else keep,")
     };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_engine::{ShardId, Simulation, Totals};
-use metaroute_network::{GeneratorOptions, Network, RouterId, generate_network};
+use metaroute_network::{DestinationId, GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_policy::{Sources, compile};
 use metaroute_testing::{EditSequence, RandomCase, TestRng, compile_policy, create_rng, for_each_seed};
 use rand::{Rng, seq::IteratorRandom};
@@ -155,11 +155,11 @@ fn converge_small_carrier() -> Simulation {
 fn edit_for_one_prefix_shares_all_other_tables() {
     let before = converge_small_carrier();
     let network = before.model().network();
-    let after = apply_denial(&before, &format!("prefix in [{} exact]", network.get_prefix(7)));
-    let is_new = |&destination: &u32| {
+    let after = apply_denial(&before, &format!("prefix in [{} exact]", network.get_prefix(DestinationId(7))));
+    let is_new = |&destination: &DestinationId| {
         !Arc::ptr_eq(before.find_table(destination).unwrap(), after.find_table(destination).unwrap())
     };
-    assert_eq!(network.list_destinations().filter(is_new).collect_vec(), [7]);
+    assert_eq!(network.list_destinations().filter(is_new).collect_vec(), [DestinationId(7)]);
 }
 
 #[test]

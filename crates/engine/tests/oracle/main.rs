@@ -32,7 +32,7 @@ fn derive_model(simulation: &Simulation, policy: &Arc<Policy>, network: &Network
 }
 
 fn list_destinations(network: &Network) -> Vec<DestinationId> {
-    (0..network.destination_count() as DestinationId).collect()
+    network.list_destinations().collect()
 }
 
 fn converge_simulation(policy: &Arc<Policy>, network: &Network) -> Simulation {

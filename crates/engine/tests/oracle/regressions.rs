@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_engine::{Selection, ShardId, Simulation};
-use metaroute_network::{ArcId, GeneratorOptions, Network, RouterId, generate_network};
+use metaroute_network::{ArcId, DestinationId, GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_testing::{compile_policy, create_rng};
 use rand::seq::SliceRandom;
 
@@ -40,11 +40,12 @@ impl Scenario {
     #[track_caller]
     fn assert_next_hops(&mut self, expected: &str) {
         let network = self.simulation.model().network();
-        let next_hops = (0..4).map(RouterId).map(|router| match self.simulation.get_selection(router, 0) {
-            Selection::Prohibited => "-",
-            Selection::Originated => network.get_router_name(router),
-            Selection::Learned(arc) => network.get_router_name(network.get_sender(arc)),
-        });
+        let next_hops =
+            (0..4).map(RouterId).map(|router| match self.simulation.get_selection(router, DestinationId(0)) {
+                Selection::Prohibited => "-",
+                Selection::Originated => network.get_router_name(router),
+                Selection::Learned(arc) => network.get_router_name(network.get_sender(arc)),
+            });
         assert_eq!(next_hops.collect::<String>(), expected);
         assert_stable_state(&self.simulation);
         self.driver.assert_convergence(&mut create_rng(0));
@@ -120,7 +121,7 @@ fn assert_convergence_with_distinct_delays(source: &str) {
     let network = Network::from_csv("name\na\nd", &format!("router,neighbor,delay_us\n{links}"), ORIGIN_AT_D).unwrap();
     let simulation = converge_simulation(&Arc::new(compile_policy(source)), &network);
     assert_eq!(
-        (simulation.get_selection(RouterId(0), 0), simulation.totals().violation_count),
+        (simulation.get_selection(RouterId(0), DestinationId(0)), simulation.totals().violation_count),
         (Selection::Learned(ArcId(0)), 0)
     );
 }

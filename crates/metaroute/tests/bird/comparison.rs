@@ -110,13 +110,13 @@ impl Comparison {
     /// Withdraws the first prefix everywhere, and every tenth multi-homed prefix at one origin.
     pub(crate) fn withdraw_prefixes(&mut self) {
         let network = &self.network;
-        let destinations = 1..network.destination_count() as DestinationId;
+        let destinations = network.list_destinations().skip(1);
         let multi_homed = destinations.filter(|&destination| network.get_originations(destination).len() > 1);
         let partial = multi_homed.step_by(10).map(|destination| {
             let name = network.get_router_name(network.get_originations(destination)[0].router);
             format!("{},{name},", network.get_prefix(destination))
         });
-        let row_starts: Vec<_> = partial.chain([format!("{},", network.get_prefix(0))]).collect();
+        let row_starts: Vec<_> = partial.chain([format!("{},", network.get_prefix(DestinationId(0)))]).collect();
         let text = std::fs::read_to_string(self.directory.path().join("destinations.csv")).unwrap();
         let rows = text.lines().map(|row| format!("{row},\n"));
         let remaining = rows.filter(|row| !row_starts.iter().any(|start| row.starts_with(start)));

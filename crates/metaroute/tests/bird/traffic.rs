@@ -1,7 +1,7 @@
 //! A flow of UDP packets from every router to every destination, counted at the origins.
 
 use crate::daemons::Daemon;
-use metaroute_network::Network;
+use metaroute_network::{DestinationId, Network};
 use std::net::{IpAddr, UdpSocket};
 use std::time::Duration;
 
@@ -24,7 +24,7 @@ impl Traffic {
     /// Assigns the second host address of each destination to its origins.
     pub(crate) fn open(network: &Network, daemons: &[Daemon]) -> Self {
         let addresses: Vec<_> = network.prefixes().iter().map(|prefix| prefix.hosts().nth(1).unwrap()).collect();
-        for (destination, address) in (0..).zip(&addresses) {
+        for (destination, address) in (0..).map(DestinationId).zip(&addresses) {
             for origination in network.get_originations(destination) {
                 let commands = ["link set lo up".to_owned(), format!("address add {address} dev lo")];
                 daemons[origination.router.index()].run_ip(commands);

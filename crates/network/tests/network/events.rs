@@ -2,7 +2,7 @@
 
 use crate::support::bind_origin_column;
 use itertools::Itertools;
-use metaroute_network::{ArcId, EventScript, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, EventScript, Network, RouterId};
 use metaroute_policy::Sources;
 use proptest::prelude::*;
 
@@ -83,12 +83,12 @@ fn link_set_mirrors_the_relation_on_every_parallel_link() {
 #[test]
 fn announce_replaces_and_withdraw_keeps_the_destination() {
     let network = apply_events(&["announce 10.0.0.0/8 c class=customer", "withdraw 10.0.0.0/8 a"]);
-    let [origination] = network.get_originations(0) else { panic!("expected one origination") };
+    let [origination] = network.get_originations(DestinationId(0)) else { panic!("expected one origination") };
     assert_eq!(
         ["class", "med"].map(|column| bind_origin_column(&network, column)(origination.profile)),
         ["customer", "-"]
     );
-    assert!(apply_events(&["withdraw 10.0.0.0/8"]).get_originations(0).is_empty());
+    assert!(apply_events(&["withdraw 10.0.0.0/8"]).get_originations(DestinationId(0)).is_empty());
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use crate::support::{bind_origin_column, compile_declarations};
 use itertools::Itertools;
-use metaroute_network::{ArcId, GeneratorOptions, Network, NetworkFiles, RouterId, generate_network, hash_text};
+use metaroute_network::{
+    ArcId, DestinationId, GeneratorOptions, Network, NetworkFiles, RouterId, generate_network, hash_text,
+};
 use metaroute_policy::ABSENT;
 use rand::{SeedableRng, seq::SliceRandom};
 
@@ -22,7 +24,7 @@ fn describe_network(network: &Network) -> Vec<String> {
         format!("{} {} {}", get_name(network.get_receiver(arc)), get_name(network.get_sender(arc)), cells.join(" "))
     });
     let get_med = bind_origin_column(network, "med");
-    let destinations = (0..).zip(network.prefixes()).map(|(destination, prefix)| {
+    let destinations = network.list_destinations().zip(network.prefixes()).map(|(destination, prefix)| {
         let rows = network.get_originations(destination).iter();
         let cells = rows.flat_map(|row| [get_name(row.router).to_owned(), get_med(row.profile)]);
         format!("{prefix} {}", cells.format(" "))
@@ -40,7 +42,10 @@ fn reads_directions_parallel_links_and_originations() {
         (network.get_incoming_arcs(RouterId(1)), network.find_arcs(RouterId(1), RouterId(2))),
         (&[3, 0, 5].map(ArcId)[..], &[0, 5].map(ArcId)[..])
     );
-    assert_eq!(network.find_matching_destinations("10.1.2.3".parse().unwrap()).collect_vec(), [1, 0]);
+    assert_eq!(
+        network.find_matching_destinations("10.1.2.3".parse().unwrap()).collect_vec(),
+        [1, 0].map(DestinationId)
+    );
     assert_eq!(network.find_matching_destinations("11.1.2.3".parse().unwrap()).count(), 0);
     let parse_links = |links: String| Network::from_csv(ROUTERS, &links, DESTINATIONS).unwrap();
     assert!(network.has_same_topology(&parse_links(LINKS.replace("10", "11"))));
@@ -53,7 +58,7 @@ fn caches_the_hashes_of_the_digest() {
     assert_eq!(hash_text("abc").swap_bytes(), 0xba78_16bf_8f01_cfea);
     assert_eq!([network.get_arc_hash(ArcId(1)), network.get_origin_hash(RouterId(0))], ["b a", "C C"].map(hash_text));
     let expected = ["10.1.0.0/16", "2001:db8::/32"].map(|text| hash_text(text) | 1);
-    assert_eq!([network.get_prefix_hash(1), network.get_prefix_hash(2)], expected);
+    assert_eq!([network.get_prefix_hash(DestinationId(1)), network.get_prefix_hash(DestinationId(2))], expected);
 }
 
 #[test]
@@ -125,8 +130,12 @@ fn row_order_and_chunks_do_not_change_a_large_network() {
     let networks = [files.parse().unwrap(), parse_rows(&rows).unwrap()];
     assert_eq!(describe_network(&networks[0]), describe_network(&networks[1]));
     for network in networks {
-        let list_count = (0..9_000).unique_by(|&destination| network.get_originations(destination)).count();
-        assert_eq!((0..9_000).unique_by(|&destination| network.get_origin_set(destination)).count(), list_count);
+        let list_count =
+            (0..9_000).map(DestinationId).unique_by(|&destination| network.get_originations(destination)).count();
+        assert_eq!(
+            (0..9_000).map(DestinationId).unique_by(|&destination| network.get_origin_set(destination)).count(),
+            list_count
+        );
     }
     rows[15_000] = "invalid";
     rows[19_000] = "also invalid";
@@ -159,7 +168,10 @@ fn binding_converts_cells() {
     assert_eq!([0, 1, 3].map(ArcId).map(|arc| bindings.get_link_value(1, arc)), [10, 20, 5]);
     assert_eq!(bindings.symbols()[bindings.get_router_value(2, RouterId(2)) as usize], "west");
     let get_med = |destination| bindings.get_origin_value(3, network.get_originations(destination)[0].profile);
-    assert_eq!([get_med(0), get_med(1), bindings.get_link_value(4, ArcId(0))], [ABSENT, 4, ABSENT]);
+    assert_eq!(
+        [get_med(DestinationId(0)), get_med(DestinationId(1)), bindings.get_link_value(4, ArcId(0))],
+        [ABSENT, 4, ABSENT]
+    );
     assert!(bindings.warnings()[0].message.starts_with("link.cost is always absent"));
 }
 

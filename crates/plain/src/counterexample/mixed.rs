@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::Instant;
 
 use itertools::Itertools;
-use metaroute_network::NetworkFiles;
+use metaroute_network::{DestinationId, NetworkFiles};
 use metaroute_policy::{Policy, Program};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -58,11 +58,13 @@ fn run_mixed_network(
     let (base_bindings, bindings) = (network.bind(base).ok()?, network.bind(program).ok()?);
     let routers = network.list_routers().filter(|_| rng.random()).collect();
     let upgrade = Upgrade { version: Version { program, bindings: &bindings }, routers };
-    let dispute_wheel =
-        match run_schedules(Rules { upgrade: Some(&upgrade), ..Rules::new(base, &network, &base_bindings, 0) })? {
-            Finding::Oscillation { dispute_wheel, .. } => Some(dispute_wheel),
-            _ => None,
-        };
+    let dispute_wheel = match run_schedules(Rules {
+        upgrade: Some(&upgrade),
+        ..Rules::new(base, &network, &base_bindings, DestinationId(0))
+    })? {
+        Finding::Oscillation { dispute_wheel, .. } => Some(dispute_wheel),
+        _ => None,
+    };
     let upgraded_routers = upgrade.routers.iter().map(|&router| network.get_router_name(router).to_owned()).collect();
     Some(MixedCounterexample { files, upgraded_routers, dispute_wheel })
 }

@@ -9,7 +9,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
-use metaroute_network::{NetworkError, NetworkFiles};
+use metaroute_network::{DestinationId, NetworkError, NetworkFiles};
 use metaroute_policy::{Policy, Program};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -86,7 +86,7 @@ pub fn find_counterexample(policy: &Policy, witness: &WitnessValues) -> Result<C
 
 fn run_network(program: &Program, files: NetworkFiles) -> Result<Option<Counterexample>, NetworkError> {
     let network = files.parse()?;
-    let finding = run_schedules(Rules::new(program, &network, &network.bind(program)?, 0));
+    let finding = run_schedules(Rules::new(program, &network, &network.bind(program)?, DestinationId(0)));
     Ok(finding.map(|finding| Counterexample { files, finding }))
 }
 

@@ -1,6 +1,7 @@
 //! Two safe versions that are unsafe together.
 
 use itertools::Itertools;
+use metaroute_network::DestinationId;
 
 use super::*;
 use crate::DisputeWheel;
@@ -27,8 +28,10 @@ fn run_schedules(links: &str, max_hops: u32, upgraded: &[RouterId]) -> (Vec<Vec<
     let upgrade = Some(&Upgrade { version, routers: upgraded.to_vec() });
     let results = (0..100).map(|seed| {
         let schedule = Schedule::new(network.arc_count(), seed);
-        let mut protocol =
-            Protocol::new(Rules { upgrade, ..Rules::new(&policy.program, &network, &bindings, 0) }, &schedule);
+        let mut protocol = Protocol::new(
+            Rules { upgrade, ..Rules::new(&policy.program, &network, &bindings, DestinationId(0)) },
+            &schedule,
+        );
         match protocol.run_rounds(|| false) {
             Outcome::Oscillating { period } => {
                 Err(DisputeWheel::from_oscillation(&mut protocol, period).routers.iter().sorted().join(" "))

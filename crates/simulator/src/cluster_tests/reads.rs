@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use metaroute_api::to_audit_report;
 use metaroute_controller::leader::{AdminAction, Request, Response};
-use metaroute_network::Event;
+use metaroute_network::{DestinationId, Event};
 use metaroute_protocol::{
     AuditReport, ConvergenceCause, Query, RETURN_TIMEOUT, Status, VerdictState, WorkerAction, WorkerId, WorkerRequest,
 };
@@ -91,7 +91,7 @@ fn each_convergence_has_one_sample_with_its_cause() {
     cluster.elect_leader();
     assert_eq!(list_samples(&mut cluster), []);
     let (routed_count, prefix) =
-        (run_audit(&mut cluster).phase.routed_count, cluster.leader.get_intent().network.get_prefix(0));
+        (run_audit(&mut cluster).phase.routed_count, cluster.leader.get_intent().network.get_prefix(DestinationId(0)));
     cluster.start_injection(false, vec![Event::Withdraw { prefix, router: None }]);
     assert_eq!(list_samples(&mut cluster), [(Events, routed_count - run_audit(&mut cluster).phase.routed_count)]);
     cluster.kill_worker(WorkerId(2));

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response};
-use metaroute_network::{Event, Network};
+use metaroute_network::{DestinationId, Event, Network};
 use metaroute_protocol::{NodeState, Verdict, VerdictState, WorkerId, encode_value};
 use metaroute_testing::compile_policy;
 
@@ -94,7 +94,7 @@ fn the_state_does_not_grow_with_rollouts_and_injections() {
     let mut network = cluster.leader.get_intent().network;
     let initial_length = encode_value(&cluster.leader.state).len();
     for index in 0..50 {
-        let event = Event::Withdraw { prefix: network.get_prefix(index % 20), router: None };
+        let event = Event::Withdraw { prefix: network.get_prefix(DestinationId(index % 20)), router: None };
         network.apply(&event).unwrap();
         cluster.start_injection(false, vec![event]);
         assert_eq!(run_rollout(&mut cluster).state, VerdictState::Deployed);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use metaroute_network::{Event, Network};
+use metaroute_network::{DestinationId, Event, Network};
 use metaroute_policy::Policy;
 use metaroute_protocol::*;
 
@@ -168,7 +168,7 @@ impl Cluster {
     /// Commits the withdrawal of destination `index` at every origin.
     pub(crate) fn withdraw_prefix(&mut self, index: u32) {
         self.leader.commit_epoch(|Intent { network, .. }| {
-            network.apply(&Event::Withdraw { prefix: network.get_prefix(index), router: None }).unwrap();
+            network.apply(&Event::Withdraw { prefix: network.get_prefix(DestinationId(index)), router: None }).unwrap();
         });
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use metaroute_analysis::{Lookup, RouteStatus};
+use metaroute_network::DestinationId;
 use metaroute_protocol::*;
 use metaroute_worker::*;
 use rand::Rng;
@@ -165,7 +166,7 @@ fn a_peer_that_reads_too_slowly_loses_its_session() {
 fn routes_have_the_paths_of_the_oracle() {
     let mut cluster = Cluster::start_converged();
     let intent = cluster.leader.get_intent();
-    let lookups = [Lookup::Prefix(intent.network.get_prefix(7)), "203.0.113.0/24".parse().unwrap()];
+    let lookups = [Lookup::Prefix(intent.network.get_prefix(DestinationId(7))), "203.0.113.0/24".parse().unwrap()];
     let query = Query::Routes(lookups[..1].to_vec(), None);
     intent.assert_report(&cluster.read_component(WorkerId(2), query.clone()).unwrap(), &query);
     let report = cluster.read_component(WorkerId(2), Query::Routes(lookups[1..].to_vec(), None)).unwrap();

@@ -15,7 +15,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_analysis::*;
 use metaroute_engine::{Model, Simulation};
-use metaroute_network::Network;
+use metaroute_network::{DestinationId, Network};
 use metaroute_policy::{Sources, compile};
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ fn build_model((network, sources): State) -> Model {
     Model::new(Arc::new(compile(sources).unwrap()), network.clone()).unwrap()
 }
 
-fn converge_state(state: State, destinations: &[u32]) -> Simulation {
+fn converge_state(state: State, destinations: &[DestinationId]) -> Simulation {
     Simulation::converge(Arc::new(build_model(state)), destinations, &Progress::default())
 }
 
@@ -42,7 +42,7 @@ fn compare_states(
     let allow_loss_to = allowed_loss.iter().map(|block| block.to_string().parse().unwrap()).collect();
     let overrides = Overrides { allow_loss_to, ..Overrides::default() };
     let mut outputs = (0..count).map(|index| {
-        let destinations = changed.0.list_destinations().filter(|id| id % count == index).collect_vec();
+        let destinations = changed.0.list_destinations().filter(|id| id.0 % count == index).collect_vec();
         let base = base.map(|base| {
             let simulation =
                 converge_state(base, &list_base_destinations(base.0, changed.0, &destinations, Slice { index, count }));
