@@ -82,7 +82,11 @@ impl<'a> ParallelRun<'a> {
             let totals = self.classes.compute_totals(class, state.findings(), self.graph.live_count);
             Totals { route_change_count: change_count * destinations.len() as u64, ..totals }
         };
-        self.converge_classes(&self.classes.list_ids(), false).into_iter().zip(0..).map(compute_class_totals).sum()
+        self.converge_classes(&self.classes.list_ids(), false)
+            .into_iter()
+            .zip((0..).map(ClassId))
+            .map(compute_class_totals)
+            .sum()
     }
 
     /// Unless it `keeps_tables`, it saves only those that it needs itself.
@@ -90,13 +94,13 @@ impl<'a> ParallelRun<'a> {
         let exceptions = self.classes.find_exceptions(self.model, class_ids);
         let (mut is_exception, mut is_kept) = (vec![false; self.classes.len()], vec![keeps_tables; self.classes.len()]);
         for &Exception { class, parent, .. } in &exceptions {
-            (is_exception[class as usize], is_kept[parent as usize]) = (true, true);
+            (is_exception[class.index()], is_kept[parent.index()]) = (true, true);
         }
         let mut results = vec![None; self.classes.len()];
-        let others = class_ids.iter().copied().filter(|&class| !is_exception[class as usize]).collect_vec();
+        let others = class_ids.iter().copied().filter(|&class| !is_exception[class.index()]).collect_vec();
         self.converge_from_empty(&others, &is_kept, &mut results);
         self.repair_exceptions(&exceptions, &mut results);
-        let remaining = class_ids.iter().copied().filter(|&class| results[class as usize].is_none()).collect_vec();
+        let remaining = class_ids.iter().copied().filter(|&class| results[class.index()].is_none()).collect_vec();
         self.converge_from_empty(&remaining, &is_kept, &mut results);
         results.into_iter().flatten().collect()
     }
@@ -108,8 +112,8 @@ impl<'a> ParallelRun<'a> {
             block.load_classes(self.model, self.graph, self.classes, class_ids);
             block.converge_in_phases(self.model, self.graph);
             let is_rechecked = index % RECHECK_BLOCK_INTERVAL == 0;
-            let states = if is_rechecked || class_ids.iter().any(|&class| is_kept[class as usize]) {
-                let create_state = |(table, &class): (Table, &ClassId)| match is_kept[class as usize] {
+            let states = if is_rechecked || class_ids.iter().any(|&class| is_kept[class.index()]) {
+                let create_state = |(table, &class): (Table, &ClassId)| match is_kept[class.index()] {
                     true => ClassState::Kept(Arc::new(table)),
                     false => ClassState::Audited(table.findings),
                 };
@@ -119,7 +123,7 @@ impl<'a> ParallelRun<'a> {
             };
             states.into_iter().zip(block.change_counts()).collect()
         });
-        class_ids.iter().zip(computed).for_each(|(&class, result)| results[class as usize] = Some(result));
+        class_ids.iter().zip(computed).for_each(|(&class, result)| results[class.index()] = Some(result));
     }
 
     /// Moves the classes that reach few routers to the end, because a router pays for all lanes if one has a route.
@@ -142,7 +146,7 @@ impl<'a> ParallelRun<'a> {
     fn repair_exceptions(&self, exceptions: &[Exception], results: &mut [Option<(ClassState, u64)>]) {
         let (network, mut class_ids, mut outdated) = (self.model.network(), Vec::new(), Vec::new());
         for Exception { class, parent, arcs } in exceptions {
-            if let Some((ClassState::Kept(table), change_count)) = &results[*parent as usize]
+            if let Some((ClassState::Kept(table), change_count)) = &results[parent.index()]
                 && table.findings.violations.is_empty()
             {
                 let locate_arc = |&arc: &ArcId| {
@@ -165,7 +169,7 @@ impl<'a> ParallelRun<'a> {
                 outdated.iter().zip(block.change_counts()).map(|((_, parent_count), count)| parent_count + count);
             tables.into_iter().zip(counts).map(|(table, count)| Some((ClassState::Kept(table?), count))).collect()
         });
-        class_ids.iter().zip(repaired).for_each(|(&class, result)| results[class as usize] = result);
+        class_ids.iter().zip(repaired).for_each(|(&class, result)| results[class.index()] = result);
     }
 
     /// Repairs each of `class_ids`, which index `outdated`, unless that exceeds `budget`. With a budget, it also
@@ -183,7 +187,7 @@ impl<'a> ParallelRun<'a> {
             if budget.is_some() && balance.load(Ordering::Relaxed) < 0 {
                 return vec![None; class_ids.len()];
             }
-            let outdated = class_ids.iter().flat_map(|&class| outdated[class as usize].as_deref()).collect_vec();
+            let outdated = class_ids.iter().flat_map(|&class| outdated[class.index()].as_deref()).collect_vec();
             let budget = budget.unwrap_or(u64::MAX);
             let tables = block.repair_tables(
                 (self.model, self.graph),

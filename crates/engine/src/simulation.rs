@@ -45,7 +45,7 @@ impl Simulation {
             route_change_count,
             ..classes.compute_totals(class, &table.findings, graph.live_count)
         };
-        let totals = results.iter().zip(0..).map(compute_totals).sum();
+        let totals = results.iter().zip((0..).map(ClassId)).map(compute_totals).sum();
         let tables = results.into_iter().map(|(table, _)| table).collect();
         Self { model, graph, classes: Arc::new(classes), tables, totals }
     }
@@ -76,7 +76,7 @@ impl Simulation {
     }
 
     pub fn get_table(&self, class: ClassId) -> &Arc<Table> {
-        &self.tables[class as usize]
+        &self.tables[class.index()]
     }
 
     /// Returns the table of `destination`, unless it is not simulated.

@@ -39,7 +39,7 @@ impl Simulation {
 
         let old_tables: Vec<_> =
             self.tables.par_iter().map(|table| translation.translate_table(table, &graph.format)).collect();
-        let find_old_table = |destination| Some(&old_tables[find_old_class(destination)? as usize]);
+        let find_old_table = |destination| Some(&old_tables[find_old_class(destination)?.index()]);
         let run = ParallelRun::new(&model, &graph, &classes, progress);
         let mut results = vec![None; classes.len()];
         if let Some(difference) = &difference {
@@ -47,14 +47,14 @@ impl Simulation {
             let tables = representatives.iter().map(|&destination| find_old_table(destination));
             repair_classes(&run, difference, tables, if is_rollout { &budgets } else { &[None] }, &mut results);
         }
-        let remaining = results.iter().positions(Option::is_none).map(|class| class as ClassId).collect_vec();
+        let remaining = results.iter().positions(Option::is_none).map(ClassId::from_index).collect_vec();
         let mut computed = run.compute_tables(&remaining).into_iter();
         drop(run);
 
         let results = results.into_iter().flat_map(|result| result.or_else(|| computed.next())).collect_vec();
         let count_changes = |(class, (table, change_count)): (usize, ClassResult)| {
             metaroute_policy::poll_cancellation();
-            let destinations = classes.get_destinations(class as ClassId);
+            let destinations = classes.get_destinations(ClassId::from_index(class));
             let change_count = match find_old_table(destinations[0]) {
                 Some(old) if is_rollout => old.count_switches(&table),
                 None if is_rollout => table.routed_count(),
@@ -93,7 +93,7 @@ fn repair_classes<'a>(
     results: &mut [Option<ClassResult>],
 ) {
     let mut outdated = vec![None; results.len()];
-    for (class, old) in (0..).zip(old_tables) {
+    for (class, old) in (0..).map(ClassId).zip(old_tables) {
         let Some(mut old) = old.filter(|old| old.table.findings.violations.is_empty()).map(Cow::Borrowed) else {
             continue;
         };
@@ -101,20 +101,20 @@ fn repair_classes<'a>(
             old.to_mut().changed_slots.push((router, ORIGINATED_SLOT));
         }
         if old.changed_slots.is_empty() && !difference.has_changed_arc(class, Some(&old.table)) {
-            results[class as usize] = Some((old.table.clone(), 0));
+            results[class.index()] = Some((old.table.clone(), 0));
         } else {
-            outdated[class as usize] = Some(old);
+            outdated[class.index()] = Some(old);
         }
     }
-    let mut pending = outdated.iter().positions(Option::is_some).map(|class| class as ClassId).collect_vec();
+    let mut pending = outdated.iter().positions(Option::is_some).map(ClassId::from_index).collect_vec();
     for &budget in budgets {
         // Assessing and auditing very many arcs would cost more than a run from empty tables.
         let fits_budget = |&class: &ClassId| budget.is_none_or(|budget| difference.count_changed_arcs(class) <= budget);
         let attempted = interleave_blocks(&pending.iter().copied().filter(fits_budget).collect_vec());
         for (&class, result) in attempted.iter().zip(run.repair_tables(&attempted, &outdated, difference, budget)) {
-            results[class as usize] = result;
+            results[class.index()] = result;
         }
-        pending.retain(|&class| results[class as usize].is_none());
+        pending.retain(|&class| results[class.index()].is_none());
     }
 }
 

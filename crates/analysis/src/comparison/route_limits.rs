@@ -5,7 +5,7 @@ use crate::gate::{SenderExemptions, StateFinding, Subject};
 use crate::sparse_vector::SparseVector;
 use crate::{AssertionResult, FindingKind, format_count};
 use itertools::Itertools;
-use metaroute_engine::{FIRST_ARC_SLOT, Selection, Simulation};
+use metaroute_engine::{ClassId, FIRST_ARC_SLOT, Selection, Simulation};
 use metaroute_network::{Network, RouterId};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
@@ -17,7 +17,7 @@ pub(super) fn count_routes(simulation: &Simulation) -> Vec<u32> {
     // The lowest byte of their slot can be zero for a route.
     let is_hub = |&router: &RouterId| network.get_incoming_arcs(router).len() + FIRST_ARC_SLOT as usize > 256;
     let hubs = network.list_routers().filter(is_hub).collect_vec();
-    for (class, destinations) in (0..).zip(simulation.classes().iter()) {
+    for (class, destinations) in (0..).map(ClassId).zip(simulation.classes().iter()) {
         let (table, weight) = (simulation.get_table(class), destinations.len() as u32);
         let mut slots = table.slot_words().iter().map(|word| word.to_le_bytes()).collect_vec().into_flattened();
         hubs.iter().for_each(|&hub| slots[hub.index()] = u8::from(table.get_selection(hub) != Selection::Prohibited));

@@ -11,7 +11,7 @@ use crate::index::NetworkIndex;
 use crate::traffic::Loads;
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use metaroute_engine::{Progress, Simulation, Table};
+use metaroute_engine::{ClassId, Progress, Simulation, Table};
 use metaroute_network::{DestinationId, RouterId};
 use metaroute_policy::poll_cancellation;
 use rayon::prelude::*;
@@ -103,8 +103,10 @@ impl Side {
         let all_routers = network.list_routers().collect_vec();
         let live_count = all_routers.iter().filter(|&&router| network.is_router_live(router)).count() as u64;
         let needs_parent = |table: &Table| table.routed_count() < live_count;
-        let classes =
-            (0..).zip(simulation.classes().iter()).filter(|&(class, _)| needs_parent(simulation.get_table(class)));
+        let classes = (0..)
+            .map(ClassId)
+            .zip(simulation.classes().iter())
+            .filter(|&(class, _)| needs_parent(simulation.get_table(class)));
         let parents = classes.flat_map(|(_, members)| members).filter_map(|&id| index.checks.tree.parents[id.index()]);
         let (destinations, previous) =
             (parents.chain(extra_destinations.iter().copied()), base.and_then(|base| base.classes.simulations.get(1)));

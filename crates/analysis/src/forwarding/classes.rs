@@ -69,7 +69,7 @@ impl PacketClasses {
         let get_position = |id| find_position(&simulations, id).expect("a simulation holds the destination");
         let (mut ids, mut classes, mut nested) = (vec![0; destination_count], Vec::new(), Vec::new());
         for simulation in &simulations {
-            for (class, destinations) in (0..).zip(simulation.classes().iter()) {
+            for (class, destinations) in (0..).map(ClassId).zip(simulation.classes().iter()) {
                 let (table_index, needs_parent) = (classes.len() as u32, needs_parent(simulation.get_table(class)));
                 let ownership = owners.get_ownership(destinations[0]);
                 classes.push(PacketClass { table_index, parent: None, ownership });
@@ -125,9 +125,9 @@ impl PacketClasses {
     }
 
     fn locate_table(&self, table_index: u32) -> (&Simulation, ClassId) {
-        match table_index.checked_sub(self.simulations[0].classes().len() as ClassId) {
-            None => (&self.simulations[0], table_index),
-            Some(class) => (&self.simulations[1], class),
+        match table_index.checked_sub(self.simulations[0].classes().len() as u32) {
+            None => (&self.simulations[0], ClassId(table_index)),
+            Some(class) => (&self.simulations[1], ClassId(class)),
         }
     }
 

@@ -86,12 +86,12 @@ impl<'a> FailedSide<'a> {
         for (sweeper, offset) in self.sweepers.iter().zip([0, self.intact.classes.simulations[0].classes().len()]) {
             let Some(sweeper) = sweeper else { continue };
             sweeper.for_each_change(failure_index, |router, class, selection| {
-                let index = offset + class as usize;
+                let index = offset + class.index();
                 changed_tables.extend(effects[index].is_empty().then_some(index));
                 effects[index].selections.push((router, selection));
             });
             sweeper.for_each_tie_change((failure_index, self.failure), |arc, class| {
-                let index = offset + class as usize;
+                let index = offset + class.index();
                 changed_tables.extend(effects[index].is_empty().then_some(index));
                 effects[index].ties.push(arc);
             });

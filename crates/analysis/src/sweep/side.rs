@@ -78,6 +78,6 @@ impl Side {
     #[inline]
     pub(super) fn locate_table(&self, table_index: u32) -> (usize, ClassId) {
         let first_count = self.classes.simulations[0].classes().len() as u32;
-        table_index.checked_sub(first_count).map_or((0, table_index), |class| (1, class))
+        table_index.checked_sub(first_count).map_or((0, ClassId(table_index)), |class| (1, ClassId(class)))
     }
 }

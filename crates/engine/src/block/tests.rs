@@ -3,7 +3,7 @@ use crate::compile::PROHIBITED_KEY;
 use crate::recheck::recheck_table;
 use crate::simd::{InstructionSet, Word};
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT, PROHIBITED_SLOT};
-use crate::{Classes, LANE_COUNT, Model, Table, ViolationKind};
+use crate::{ClassId, Classes, LANE_COUNT, Model, Table, ViolationKind};
 use itertools::Itertools;
 use metaroute_network::{DestinationId, GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_policy::{Sources, compile};
@@ -28,7 +28,7 @@ fn load_first_block(model: &Model) -> Block {
         model,
         model.full_graph(),
         &classes,
-        &(0..classes.len() as u32).rev().take(LANE_COUNT).collect_vec(),
+        &ClassId::list_first(classes.len()).rev().take(LANE_COUNT).collect_vec(),
     );
     block
 }

@@ -53,7 +53,7 @@ impl Classes {
             let new_signatures = find_signatures(model, model.compiled_policy().prefix_lists(), &new_destinations);
             let mut new_count = 0;
             let find_signature = |(index, old_class): (usize, Option<ClassId>)| match old_class {
-                Some(class) => map.update_signature(old.classes[class as usize].signature, map.added.ids[index]),
+                Some(class) => map.update_signature(old.classes[class.index()].signature, map.added.ids[index]),
                 None => {
                     new_count += 1;
                     map.signatures.insert_full(new_signatures.get_signature(new_count - 1).clone()).0 as SignatureId
@@ -91,17 +91,17 @@ impl<'a> SignatureMap<'a> {
         let get_position = |destination: DestinationId| old.positions[destination.index()] as usize - 1;
         let mut added_ids = vec![0; old.assignments.len()];
         for (&destination, &id) in destinations.iter().zip(&self.added.ids).filter(|&(_, &id)| id != 0) {
-            is_changed[old.assignments[get_position(destination)] as usize] = true;
+            is_changed[old.assignments[get_position(destination)].index()] = true;
             added_ids[get_position(destination)] = id;
         }
         let (mut classes, mut ids) = (Classes { profiles: old.profiles.clone(), ..Classes::default() }, 0..0);
         let mut members = Vec::new();
         for run in old.classes.chunk_by(|left, right| left.origins == right.origins) {
             poll_cancellation();
-            ids = ids.end..ids.end + run.len() as ClassId;
+            ids = ids.end..ids.end + run.len() as u32;
             let is_split = ids.clone().any(|id| is_changed[id as usize]);
             for (id, &class) in ids.clone().zip(run) {
-                let destinations = old.get_destinations(id).iter().copied();
+                let destinations = old.get_destinations(ClassId(id)).iter().copied();
                 if is_split {
                     members.extend(destinations.map(|member| {
                         (self.update_signature(class.signature, added_ids[get_position(member)]), member)

@@ -28,7 +28,7 @@ pub(crate) struct Exception {
 impl Classes {
     /// Returns some of the ascending `class_ids` as exceptions of others, in ascending order. The others fill their blocks.
     pub(crate) fn find_exceptions(&self, model: &Model, class_ids: &[ClassId]) -> Vec<Exception> {
-        let get_origins = |&class: &ClassId| self.classes[class as usize].origins;
+        let get_origins = |&class: &ClassId| self.classes[class.index()].origins;
         let families = class_ids.chunk_by(|left, right| get_origins(left) == get_origins(right)).collect_vec();
         if families.len().next_multiple_of(LANE_COUNT) >= class_ids.len() {
             return Vec::new();

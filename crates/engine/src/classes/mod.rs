@@ -15,8 +15,11 @@ use rayon::prelude::*;
 use smallvec::SmallVec;
 use std::sync::Arc;
 
-/// An index into [`Classes`].
-pub type ClassId = u32;
+metaroute_network::define_id! {
+    /// An index into [`Classes`].
+    ClassId
+}
+
 /// An index into [`Classes::signatures`].
 type SignatureId = u32;
 
@@ -131,8 +134,8 @@ impl Classes {
     }
 
     fn assign_destinations(self, positions: Arc<Vec<u32>>) -> Self {
-        let mut assignments = vec![0; self.destinations.len()];
-        for (class, destinations) in (0..).zip(self.iter()) {
+        let mut assignments = vec![ClassId(0); self.destinations.len()];
+        for (class, destinations) in (0..).map(ClassId).zip(self.iter()) {
             destinations.iter().for_each(|&id| assignments[positions[id.index()] as usize - 1] = class);
         }
         Self { positions, assignments, ..self }
@@ -174,27 +177,27 @@ impl Classes {
     /// Returns at least one destination, in ascending order.
     #[inline]
     pub fn get_destinations(&self, class: ClassId) -> &[DestinationId] {
-        let Class { start, end, .. } = self.classes[class as usize];
+        let Class { start, end, .. } = self.classes[class.index()];
         &self.destinations[start as usize..end as usize]
     }
 
     /// Returns the destinations of each class.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[DestinationId]> {
-        (0..self.len() as ClassId).map(|class| self.get_destinations(class))
+        ClassId::list_first(self.len()).map(|class| self.get_destinations(class))
     }
 
     pub(crate) fn list_ids(&self) -> Vec<ClassId> {
-        (0..self.len() as ClassId).collect()
+        ClassId::list_first(self.len()).collect()
     }
 
     /// Returns the facts that hold for the destinations of `class`.
     pub fn get_signature(&self, class: ClassId) -> &[Fact] {
-        &self.signatures[self.classes[class as usize].signature as usize]
+        &self.signatures[self.classes[class.index()].signature as usize]
     }
 
     /// Returns a hash of the prefixes of `class`.
     pub(crate) fn get_prefix_hash(&self, class: ClassId) -> u64 {
-        self.classes[class as usize].prefix_hash
+        self.classes[class.index()].prefix_hash
     }
 
     /// Returns the totals of `class`, without its route changes.

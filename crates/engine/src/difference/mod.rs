@@ -99,7 +99,7 @@ impl<'a> Difference<'a> {
     }
 
     pub(crate) fn get_changed_origins(&self, class: ClassId) -> &[RouterId] {
-        &self.origins[class as usize]
+        &self.origins[class.index()]
     }
 
     /// Returns the number of changed arcs whose guard can pass for `class`.
@@ -129,7 +129,7 @@ impl<'a> Difference<'a> {
     }
 
     fn get_open_guards(&self, class: ClassId) -> &[GuardId] {
-        self.open_guards.get_guards(class as usize)
+        self.open_guards.get_guards(class.index())
     }
 
     pub(crate) fn get_guard(&self, change: &ArcChange) -> &Test {
@@ -139,7 +139,7 @@ impl<'a> Difference<'a> {
     /// Returns the inputs of the guards for a block, and each change with the lanes in which its guard can pass.
     pub(crate) fn list_block_changes(&self, classes: &[ClassId]) -> (PrefixInputs, Vec<(&ArcChange, LaneMask)>) {
         let (mut inputs, mut guard_lanes) = (PrefixInputs::default(), vec![0; self.arcs.guards.len()]);
-        let signatures = classes.iter().map(|&class| self.signatures.get_signature(class as usize).as_slice());
+        let signatures = classes.iter().map(|&class| self.signatures.get_signature(class.index()).as_slice());
         inputs.load_signatures(&self.arcs.prefix_tests, self.layout, signatures);
         for (lane, &class) in classes.iter().enumerate() {
             self.get_open_guards(class).iter().for_each(|&guard| guard_lanes[guard as usize] |= 1 << lane);
@@ -157,10 +157,14 @@ impl Model {
         let is_affected = |index| {
             let has_change = |difference: &Difference| {
                 !difference.get_changed_origins(index).is_empty()
-                    || difference.can_affect_destination(index, other.network(), destinations[index as usize])
+                    || difference.can_affect_destination(index, other.network(), destinations[index.index()])
             };
             difference.as_ref().is_none_or(has_change)
         };
-        (0..).zip(destinations).filter_map(|(index, &destination)| is_affected(index).then_some(destination)).collect()
+        (0..)
+            .map(ClassId)
+            .zip(destinations)
+            .filter_map(|(index, &destination)| is_affected(index).then_some(destination))
+            .collect()
     }
 }

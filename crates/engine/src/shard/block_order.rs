@@ -41,7 +41,7 @@ impl BlockOrder {
             (u64::from(area_key) << 32 | u64::from(ranks.first().copied().unwrap_or(0)), origin_hash, destination)
         };
         let create_entry = |class| (create_key(classes.get_destinations(class)[0]), class);
-        let mut entries: Vec<_> = (0..classes.len() as ClassId).into_par_iter().map(create_entry).collect();
+        let mut entries: Vec<_> = (0..classes.len() as u32).into_par_iter().map(ClassId).map(create_entry).collect();
         entries.par_sort_unstable();
 
         let mut order = Self { class_ids: Vec::new(), starts: vec![0], positions: vec![0; classes.len()] };
@@ -49,7 +49,7 @@ impl BlockOrder {
             entries.chunk_by(|((_, left, _), _), ((_, right, _), _)| left == right || right % MEAN_SEGMENT_LENGTH != 0);
         for block in segments.flat_map(|segment| segment.chunks(LANE_COUNT)) {
             for (position, &(_, class)) in ((order.block_count() * LANE_COUNT) as u32..).zip(block) {
-                order.positions[class as usize] = position;
+                order.positions[class.index()] = position;
                 order.class_ids.push(class);
             }
             order.starts.push(order.class_ids.len());
@@ -68,7 +68,7 @@ impl BlockOrder {
     /// Returns the block and the lane of `class`.
     #[inline]
     pub(super) fn get_position(&self, class: ClassId) -> (usize, usize) {
-        let position = self.positions[class as usize] as usize;
+        let position = self.positions[class.index()] as usize;
         (position / LANE_COUNT, position % LANE_COUNT)
     }
 }

@@ -173,7 +173,7 @@ impl<'a> Transition<'a> {
 
 /// Whether so few arcs have changed for the average class that a repair costs less than a run from empty tables.
 fn is_narrow(difference: &Difference, class_count: usize, arc_count: usize) -> bool {
-    let changed_count: u64 = (0..class_count as ClassId).map(|class| difference.count_changed_arcs(class)).sum();
+    let changed_count: u64 = ClassId::list_first(class_count).map(|class| difference.count_changed_arcs(class)).sum();
     difference.is_small(arc_count)
         && changed_count <= (class_count * (arc_count / MAX_CHANGED_FRACTION + MAX_CHANGED_FRACTION)) as u64
 }

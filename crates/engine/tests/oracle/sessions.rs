@@ -3,7 +3,7 @@
 use std::{fmt::Write, sync::Arc};
 
 use itertools::Itertools;
-use metaroute_engine::{LANE_COUNT, Progress, ShardId, Simulation};
+use metaroute_engine::{ClassId, LANE_COUNT, Progress, ShardId, Simulation};
 use metaroute_network::Network;
 use metaroute_policy::Policy;
 use metaroute_testing::{TestRng, compile_policy, create_rng, for_each_seed};
@@ -131,7 +131,8 @@ fn exceptions_of_a_parent_class_match_the_oracle() {
         assert_stable_state(&simulation);
         let totals = Simulation::compute_totals(simulation.model(), &list_destinations(&network), &Progress::default());
         assert_eq!(&totals, simulation.totals());
-        let tables = (0..simulation.classes().len() as u32).map(|class| simulation.get_table(class)).collect_vec();
+        let tables =
+            ClassId::list_first(simulation.classes().len()).map(|class| simulation.get_table(class)).collect_vec();
         let shares_words = |&index: &usize| tables[..index].iter().any(|table| table.shares_words_with(tables[index]));
         repaired_count += (0..tables.len()).filter(shares_words).count();
     });

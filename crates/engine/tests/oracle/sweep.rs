@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use metaroute_engine::{Failure, FailureSweeper, Selection};
+use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection};
 use metaroute_network::{Event, LinkId, RouterId};
 use metaroute_testing::{Oracle, RandomCase, for_each_seed};
 use rand::Rng;
@@ -38,7 +38,7 @@ fn each_outcome_matches_the_oracle() {
         let oracles: Vec<_> = failures.iter().map(|failure| solve_failure(&case, failure)).collect();
         let simulation = converge_simulation(&case.policy, &case.network);
 
-        let classes: Vec<_> = (0..simulation.classes().len() as u32).rev().collect();
+        let classes: Vec<_> = ClassId::list_first(simulation.classes().len()).rev().collect();
         let sweeper = FailureSweeper::new(&simulation, &classes, &Vec::from_iter(&failures));
         let watched = [(); 2].map(|()| RouterId(case.rng.random_range(0..case.network.router_count() as u32)));
         let pruned = FailureSweeper::for_routers(&simulation, &classes, &Vec::from_iter(&failures), Some(&watched));
