@@ -5,8 +5,8 @@
 //! with the other shards. Both audit what they converge, and use the current rayon pool.
 //!
 //! ```
-//! use metaroute_engine::{Model, Progress, Selection, Simulation};
-//! use metaroute_network::Network;
+//! use metaroute_engine::{ClassId, Model, Progress, Selection, Simulation};
+//! use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 //! use metaroute_policy::{Sources, compile};
 //! use std::sync::Arc;
 //!
@@ -15,9 +15,9 @@
 //! let network = Network::from_csv("name\na\nb", "router,neighbor\na,b", "prefix,router\n10.0.0.0/8,b")?;
 //! let model = Arc::new(Model::new(Arc::new(policy), network)?);
 //!
-//! let simulation = Simulation::converge(model, &[0], &Progress::default());
+//! let simulation = Simulation::converge(model, &[DestinationId(0)], &Progress::default());
 //! assert_eq!((simulation.totals().routed_count, simulation.totals().violation_count), (2, 0));
-//! assert_eq!(simulation.get_table(0).get_selection(0), Selection::Learned(0));
+//! assert_eq!(simulation.get_table(ClassId(0)).get_selection(RouterId(0)), Selection::Learned(ArcId(0)));
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 

@@ -4,11 +4,11 @@
 //! [`Network::bind`] checks its attributes against the declarations of one.
 //!
 //! ```
-//! use metaroute_network::Network;
+//! use metaroute_network::{ArcId, Network};
 //!
 //! let mut network = Network::from_csv("name\na\nb", "router,neighbor\na,b", "prefix,router\n10.0.0.0/8,b")?;
 //! network.apply(&"link-down a b".parse()?)?;
-//! assert!(!network.is_arc_up(0));
+//! assert!(!network.is_arc_up(ArcId(0)));
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
