@@ -1,8 +1,8 @@
 //! The stages in which one table reaches the stable state of one view.
 //!
-//! The members merge their proposals up the spanning tree, and the root sends the result down. All then know which sessions
+//! The members merge their votes up the spanning tree, and the root sends the result down. All then know which sessions
 //! are missing, and treat those as failed links. If they have one stable state with the same sessions, they converge only the
-//! blocks that some member has proposed. Otherwise each block continues from the newest routes that its worker has.
+//! blocks that some member has voted for. Otherwise each block continues from the newest routes that its worker has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -67,10 +67,10 @@ enum Stage {
     Planning,
     /// Waits for the joins of the peers.
     Joining(Start),
-    /// Waits for the proposals of the children.
-    Proposing(Start),
+    /// Waits for the votes of the children.
+    Voting(Start),
     /// Waits for the decision.
-    Proposed,
+    Voted,
     Starting(Start),
     /// Waits for the strategy. A worker with no routers has no plan.
     Estimating(Option<ShardPlan>, Scope),
@@ -110,9 +110,9 @@ pub(super) enum Progress {
 #[derive(Default)]
 pub(super) struct ViewConvergence {
     stage: Stage,
-    /// The plan from the last stable state, and the proposal for it. Both are the same in each view.
+    /// The plan from the last stable state, and the vote for it. Both are the same in each view.
     planned: Option<(ShardPlan, Base)>,
-    proposals: Vec<Start>,
+    votes: Vec<Start>,
     decision: Option<Start>,
     peer_bases: BTreeMap<ShardId, BlockBases>,
     agreement: StrategyAgreement,
@@ -141,7 +141,7 @@ impl ViewConvergence {
 
     pub(super) fn handle_message(&mut self, peer: ShardId, body: Body) {
         match body {
-            Body::Proposal(proposal) => self.proposals.push(proposal),
+            Body::Vote(vote) => self.votes.push(vote),
             Body::Decision(decision) => self.decision = Some(decision),
             Body::Bases(bases) => _ = self.peer_bases.insert(peer, bases),
             Body::Costs(costs) => self.agreement.add_costs(costs),
@@ -154,7 +154,7 @@ impl ViewConvergence {
         }
     }
 
-    fn propose_base(&mut self, inputs: &Inputs) -> Option<Base> {
+    fn choose_base(&mut self, inputs: &Inputs) -> Option<Base> {
         let checkpoint = *inputs.complete_checkpoints.first().filter(|_| inputs.partial_checkpoints.is_empty())?;
         if self.planned.as_ref().is_none_or(|(_, base)| base.id != checkpoint.id()) {
             let missing_sessions = checkpoint.missing_sessions().clone();
@@ -219,7 +219,7 @@ impl ViewConvergence {
     ) -> Result<Progress, UpdateError> {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Ended) {
             Stage::Planning => {
-                let base = self.propose_base(inputs);
+                let base = self.choose_base(inputs);
                 Stage::Joining(Start {
                     missing_sessions: view.missing_peers.iter().map(|&peer| [sessions.local, peer]).collect(),
                     has_routers: inputs.setup.is_some(),
@@ -227,16 +227,16 @@ impl ViewConvergence {
                     base,
                 })
             }
-            Stage::Joining(own) if view.collect_children(sessions) => Stage::Proposing(own),
-            Stage::Proposing(own) if self.proposals.len() == view.get_children().len() => {
-                let proposal = self.proposals.drain(..).fold(own, Start::merge);
+            Stage::Joining(own) if view.collect_children(sessions) => Stage::Voting(own),
+            Stage::Voting(own) if self.votes.len() == view.get_children().len() => {
+                let vote = self.votes.drain(..).fold(own, Start::merge);
                 match view.parent {
-                    Some(parent) => sessions.send_message(parent, view.header, Body::Proposal(proposal)),
-                    None => self.decision = Some(proposal),
+                    Some(parent) => sessions.send_message(parent, view.header, Body::Vote(vote)),
+                    None => self.decision = Some(vote),
                 }
-                Stage::Proposed
+                Stage::Voted
             }
-            Stage::Proposed if self.decision.is_some() => {
+            Stage::Voted if self.decision.is_some() => {
                 let decision = self.decision.take().expect("the guard has checked it");
                 for &child in view.get_children() {
                     sessions.send_message(child, view.header, Body::Decision(decision.clone()));

@@ -45,7 +45,7 @@ pub(super) enum Body {
     /// The sender has dropped its table of this version.
     Leave,
     /// To the parent: how the sender's subtree can converge.
-    Proposal(Start),
+    Vote(Start),
     /// To the children: how the component converges.
     Decision(Start),
     /// To each peer, unless the decision has a base: what each block of the sender continues from.
