@@ -23,7 +23,8 @@ struct SignatureMap<'a> {
 impl Classes {
     /// Whether both models are known to have the same classes and signatures.
     pub(crate) fn are_equal(old: &Model, new: &Model) -> bool {
-        let [old_keys, keys] = [old, new].map(|model| model.policy().program.prefix_lists.iter().map(PrefixList::key));
+        let [old_keys, keys] =
+            [old, new].map(|model| model.compiled_policy().prefix_lists().iter().map(PrefixList::key));
         new.network().shares_originations_with(old.network())
             && new.bound.translator.has_same_attributes(&old.bound.translator)
             && old_keys.eq(keys)
