@@ -1,4 +1,4 @@
-//! Times the stages of one slice of each verdict of a workload, on one thread, and measures the slice's output.
+//! Times the stages of one worker's share of each verdict of a workload, on one thread, and measures its output.
 //!
 //! `cargo run --release -p metaroute-analysis --example benchmark_slice -- NETWORK ASSERTIONS INDEX/COUNT BASE EDIT...`
 //!
@@ -12,13 +12,17 @@ use std::{error::Error, path::Path, sync::Arc, time::Instant};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// As in a cluster.
+const SLICES_PER_SHARE: u32 = 8;
+
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, network, assertions, slice, policies @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("expected NETWORK ASSERTIONS INDEX/COUNT BASE EDIT...".into());
     };
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let (index, count) = slice.split_once('/').ok_or("expected INDEX/COUNT")?;
-    let slice = Slice { index: index.parse()?, count: count.parse()? };
+    let (index, count): (u32, u32) = (index.parse()?, count.parse()?);
+    let slices = SliceSet::new((0..SLICES_PER_SHARE).map(|range| range * count + index), SLICES_PER_SHARE * count);
     let state = NetworkState { epoch: 0, network: Network::load(network)? };
     let assertions = Assertions::parse(assertions, &std::fs::read_to_string(assertions)?)?;
     let is_swept = |kind: &FailureKind| std::env::var("SWEEP").is_ok_and(|kinds| kinds.contains(kind.as_str()));
@@ -33,11 +37,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         overrides: Default::default(),
     };
     let (executor, base_evaluator) = (Executor::new(), BaseEvaluator::default());
-    println!("converge ms  compare ms    rest ms     bytes  merge ms  finish ms     routes  policy");
+    println!("model ms  converge ms  compare ms    rest ms     bytes  merge ms  finish ms     routes  policy");
     for path in policies {
         let job = Job { policy: Arc::new(Sources::load(Path::new(path))?), task: task.clone() };
         let start = Instant::now();
-        let (output, timings) = Timings::record(|| executor.run_slice(&state, &job, slice, &Progress::default()));
+        let (output, timings) = Timings::record(|| {
+            executor.run_slices(&state, &state.network, &job, (&slices, Retention::Shared), &Progress::default())
+        });
         let rest_seconds = start.elapsed().as_secs_f64() - timings.sum_seconds();
         let get_seconds =
             |name| timings.0.iter().find(|time| time.stage.ends_with(name)).map_or(0.0, |time| time.seconds);
@@ -50,7 +56,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         output.merge(postcard::from_bytes(&bytes)?)?;
         let JobReport::DryRun(report) = report else { unreachable!("the task is a dry run") };
         println!(
-            "{:11.1} {:11.1} {:10.1} {:9} {:9.3} {:10.1} {:10}  {path}",
+            "{:8.1} {:12.1} {:11.1} {:10.1} {:9} {:9.3} {:10.1} {:10}  {path}",
+            1e3 * get_seconds("specialize for the links"),
             1e3 * get_seconds("converge the change"),
             1e3 * get_seconds("compare"),
             1e3 * rest_seconds,
