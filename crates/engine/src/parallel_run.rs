@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use std::sync::atomic::{AtomicIsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// The reference evaluator rechecks the first class of every this many blocks.
+/// One block in this many is rechecked.
 const RECHECK_BLOCK_INTERVAL: usize = 32;
 /// The number of routers at which it rechecks such a class, times the number of rules, all of which it evaluates.
 const RECHECK_RULE_COUNT: usize = 4096;
@@ -238,9 +238,11 @@ impl<'a> ParallelRun<'a> {
         results.into_iter().flatten().collect()
     }
 
-    /// If `is_rechecked`, the reference evaluator audits the first class too, unless the policy was compiled on another node.
+    /// If `is_rechecked`, the audit uses no prefilters, and the reference evaluator audits the first class too, unless the policy
+    /// was compiled on another node.
     fn save_tables(&self, block: &mut Block, is_rechecked: bool) -> Vec<Table> {
-        let (mut tables, ties) = (block.save_tables(self.model, self.graph), block.list_ties(self.model, self.graph));
+        let (mut tables, ties) =
+            (block.save_tables(self.model, self.graph, !is_rechecked), block.list_ties(self.model, self.graph));
         tables.iter_mut().enumerate().for_each(|(lane, table)| table.ties = table.ties.apply_updates(&ties, lane));
         if is_rechecked
             && self.model.compiled_policy().get_policy().is_some()

@@ -49,7 +49,7 @@ impl Block {
         self.run_audit(model, graph, false)
     }
 
-    fn run_audit(&mut self, model: &Model, graph: &Graph, uses_prefilters: bool) -> Vec<Findings> {
+    pub(super) fn run_audit(&mut self, model: &Model, graph: &Graph, uses_prefilters: bool) -> Vec<Findings> {
         let state = &mut self.state;
         let sums = dispatch_kernel!(self, model, graph, |kernel| {
             let mut kernel = kernel;

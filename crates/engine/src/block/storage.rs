@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 impl Block {
     /// Audits the routes, and returns the table of each class.
-    pub(crate) fn save_tables(&mut self, model: &Model, graph: &Graph) -> Vec<Table> {
-        let findings = self.audit(model, graph);
+    pub(crate) fn save_tables(&mut self, model: &Model, graph: &Graph, uses_prefilters: bool) -> Vec<Table> {
+        let findings = self.run_audit(model, graph, uses_prefilters);
         let mut tables: Vec<_> =
             findings.iter().map(|_| Vec::with_capacity(graph.table_bytes.len().div_ceil(8))).collect();
         dispatch_kernel!(self, model, graph, |kernel| kernel.pack_slots(&self.state.routes, &mut tables));

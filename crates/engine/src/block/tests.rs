@@ -53,7 +53,7 @@ fn audit_corrupt_word(router: RouterId, index: usize, corrupt: impl Fn(u64) -> u
 
 fn corrupt_slot(model: &Model, router: RouterId, slot: u32) -> Table {
     let mut table = converge_first_block(model, InstructionSet::list_supported()[0])
-        .save_tables(model, model.full_graph())
+        .save_tables(model, model.full_graph(), false)
         .remove(0);
     Arc::make_mut(&mut table.words)[0] = table.words[0] & !(0xff << (8 * router.0)) | u64::from(slot) << (8 * router.0);
     table
@@ -124,7 +124,7 @@ fn all_instruction_sets_give_the_same_tables() {
     for path in paths {
         let model = Model::new(Arc::new(compile(&Sources::load(&path).unwrap()).unwrap()), network.clone()).unwrap();
         let mut results = InstructionSet::list_supported().iter().map(|&instruction_set| {
-            let tables = converge_first_block(&model, instruction_set).save_tables(&model, model.full_graph());
+            let tables = converge_first_block(&model, instruction_set).save_tables(&model, model.full_graph(), false);
             assert!(tables.iter().all(|table| table.findings.violations.is_empty()), "{path:?} on {instruction_set:?}");
             tables.into_iter().map(|table| (table.words, table.findings.hash_sum)).collect_vec()
         });
