@@ -30,6 +30,10 @@ impl<T: Copy + Ord + Send + Sync> Groups<T> {
         groups
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &[T]> {
+        self.offsets.windows(2).map(|range| &self.items[range[0]..range[1]])
+    }
+
     /// Splits into few tasks, because each task of a fold allocates and merges its own counters.
     pub(crate) fn par_iter(&self) -> impl IndexedParallelIterator<Item = &[T]> {
         let min_task_size = self.offsets.len() / (4 * rayon::current_num_threads() - 3) + 1;

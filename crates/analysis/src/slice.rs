@@ -4,7 +4,11 @@ use crate::diff::match_destination;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
 use std::sync::{Arc, Mutex, PoisonError};
+
+/// Origin sets with the same routers are in one slice if there are at most this many.
+const MAX_UNDIVIDED_SET_COUNT: usize = 16;
 
 /// Part `index` of `count` disjoint parts of the destinations. It depends on the network, not on the policy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -67,11 +71,11 @@ impl SliceSet {
 
 /// Destinations sorted by their origin routers, so that a slice is a range whose origins are near each other.
 ///
-/// Destinations with the same origin routers are never divided, because a policy may compute them as one class.
+/// The unit of work is an *origin set*: the destinations with equal originations. It is never divided. Origin sets with the
+/// same routers may be one class, so they stay together too, unless there are many, as in a neighbor's full table.
 pub(crate) struct SliceLayout {
     destinations: Vec<DestinationId>,
-    /// For each distinct list of originations, which is the unit of work: the index in `destinations` of the first
-    /// destination that has the same origin routers.
+    /// For each origin set: the index in `destinations` at which a slice starts in its place.
     boundaries: Vec<usize>,
 }
 
@@ -81,13 +85,15 @@ impl SliceLayout {
         destinations
             .for_each(|destination| origin_sets[network.get_origin_set(destination) as usize].push(destination));
         origin_sets.retain(|members| !members.is_empty());
-        let list_origins = |members: &[DestinationId]| list_origin_routers(network, members[0]);
-        origin_sets.sort_by(|left, right| list_origins(left).cmp(list_origins(right)));
+        let order = OriginSetOrder::new(network);
+        origin_sets.sort_unstable_by(|left, right| order.compare_destinations(left[0], right[0]));
 
+        let list_origins = |members: &[DestinationId]| list_origin_routers(network, members[0]);
+        let groups = origin_sets.chunk_by(|left, right| list_origins(left).eq(list_origins(right)));
         let mut layout = Self { destinations: Vec::new(), boundaries: Vec::new() };
-        for group in origin_sets.chunk_by(|left, right| list_origins(left).eq(list_origins(right))) {
-            layout.boundaries.extend(std::iter::repeat_n(layout.destinations.len(), group.len()));
-            layout.destinations.extend(group.iter().flatten());
+        for chunk in groups.flat_map(|group| group.chunks(MAX_UNDIVIDED_SET_COUNT)) {
+            layout.boundaries.extend(std::iter::repeat_n(layout.destinations.len(), chunk.len()));
+            layout.destinations.extend(chunk.iter().flatten());
         }
         layout
     }
@@ -100,6 +106,28 @@ impl SliceLayout {
         };
         let ranges = slices.indexes.iter().map(|&index| &self.destinations[find_start(index)..find_start(index + 1)]);
         ranges.flatten().copied().sorted_unstable().collect()
+    }
+}
+
+/// The order of origin sets in a layout: by their routers, then by their first destinations. Their ids can differ between nodes.
+pub(crate) struct OriginSetOrder<'a> {
+    network: &'a Network,
+    /// By origin set.
+    first_destinations: Vec<DestinationId>,
+}
+
+impl<'a> OriginSetOrder<'a> {
+    pub(crate) fn new(network: &'a Network) -> Self {
+        let mut first_destinations = vec![DestinationId(0); network.origin_set_count()];
+        network.list_destinations().rev().for_each(|id| first_destinations[network.get_origin_set(id) as usize] = id);
+        Self { network, first_destinations }
+    }
+
+    /// Compares the origin sets of two destinations.
+    pub(crate) fn compare_destinations(&self, left: DestinationId, right: DestinationId) -> Ordering {
+        let get_first = |destination| self.first_destinations[self.network.get_origin_set(destination) as usize];
+        let routers = list_origin_routers(self.network, left).cmp(list_origin_routers(self.network, right));
+        routers.then_with(|| get_first(left).cmp(&get_first(right)))
     }
 }
 
@@ -145,13 +173,10 @@ pub fn list_base_destinations(
     kept.chain(removed).sorted().collect()
 }
 
-/// Returns a key that is equal for two destinations of one class only if they are in one slice. A class ignores crashed
-/// origins, and [`InventoryLayout`] ignores events, so a class can span slices. A group of a diff must not, or its samples
-/// and rows would depend on them.
+/// Returns a key that is equal for two destinations only if they are in one slice, in the layout of `network` and in that of its
+/// inventory. A class can span slices. A group of a diff must not, or its samples and rows would depend on them.
 pub(crate) fn get_slice_key(network: &Network, destination: DestinationId) -> impl Ord + use<> {
-    let has_crashed_origin = list_origin_routers(network, destination).any(|origin| !network.is_router_live(origin));
-    let (set, inventory_set) = (network.get_origin_set(destination), network.get_inventory_origin_set(destination));
-    (has_crashed_origin.then_some(set), (inventory_set != Some(set)).then(|| inventory_set.ok_or(destination)))
+    (network.get_origin_set(destination), network.get_inventory_origin_set(destination).ok_or(destination))
 }
 
 pub(crate) fn list_origin_routers(network: &Network, destination: DestinationId) -> impl Iterator<Item = RouterId> {

@@ -26,32 +26,42 @@ struct Accumulator<'a> {
 }
 
 impl Accumulator<'_> {
-    fn add_group(&mut self, pair: &SimulationPair, group: &[PrefixPair], hash_order: &OnceLock<HashOrder>) {
-        let (PrefixPair { prefix, destinations }, weight) = (group[0], group.len() as u64);
-        let (network, destination) = get_newest_destination(pair, &group[0]);
-        let (tables, prefix_hash) = (pair.find_comparable_tables(destinations), network.get_prefix_hash(destination));
-        let limit = pair.routers.len() / SPARSE_FRACTION;
-        let mut counts = ChangeCounts::default();
+    /// `group` has one class on each side.
+    fn add_group(&mut self, pair: &SimulationPair, group: &[PrefixPair], all_routers: &OnceLock<HashOrder>) {
+        let (destinations, weight, network) = (group[0].destinations, group.len() as u64, pair.networks[NEW]);
+        let (tables, limit) = (pair.find_comparable_tables(destinations), pair.routers.len() / SPARSE_FRACTION);
+        let (mut counts, mut changed_routers) = (ChangeCounts::default(), None);
         if let Some(tables) = tables.as_ref().filter(|tables| !has_many_differences(tables.old, tables.new, limit)) {
+            let mut routers = <[Vec<_>; 3]>::default();
             tables.for_each_change(|Change { router, kind, old, new }| {
                 counts.0[kind as usize] += 1;
                 self.counters.add_change(router, kind, [old, new].map(get_arc), weight);
-                let hash = prefix_hash.wrapping_add(network.get_origin_hash(router));
-                self.samplers[kind as usize].offer_change(prefix, weight, hash, router);
+                routers[kind as usize].push(router);
             });
+            changed_routers = Some(routers.map(|routers| HashOrder::new(network, routers)));
         } else {
             counts = match tables {
                 Some(tables) => self.counters.add_tables(&tables, weight),
                 None => self.counters.add_matched_routers(pair, destinations, weight),
             };
-            for kind in counts.list_kinds() {
-                let routers = hash_order.get_or_init(|| HashOrder::new(pair.networks[NEW])).list_routers(prefix_hash);
-                let has_changed = |router| self.counters.has_changed(router, kind);
-                self.samplers[kind as usize].offer_changes(prefix, weight, routers, has_changed);
-            }
         }
-        if counts != ChangeCounts::default() {
-            self.prefixes.extend(group.iter().map(|member| (member.prefix, counts)));
+        if counts == ChangeCounts::default() {
+            return;
+        }
+        self.prefixes.extend(group.iter().map(|member| (member.prefix, counts)));
+        let parts = Groups::new(group, |prefix| {
+            let (network, destination) = get_newest_destination(pair, prefix);
+            get_slice_key(network, destination)
+        });
+        for (kind, part) in counts.list_kinds().flat_map(|kind| parts.iter().map(move |part| (kind, part))) {
+            let order = match &changed_routers {
+                Some(routers) => &routers[kind as usize],
+                None => all_routers.get_or_init(|| HashOrder::new(network, network.list_routers())),
+            };
+            let (prefix_network, destination) = get_newest_destination(pair, &part[0]);
+            let routers = order.list_routers(prefix_network.get_prefix_hash(destination));
+            let has_changed = |router| changed_routers.is_some() || self.counters.has_changed(router, kind);
+            self.samplers[kind as usize].offer_changes(part[0].prefix, part.len() as u64, routers, has_changed);
         }
     }
 
@@ -81,16 +91,14 @@ pub(crate) fn count_changes(
     if prefixes.is_empty() {
         return DiffOutput::default();
     }
-    let (layout, hash_order) = (SlotLayout::new(pair.networks[NEW]), OnceLock::new());
+    let (layout, all_routers) = (SlotLayout::new(pair.networks[NEW]), OnceLock::new());
     let create_accumulator =
         || Accumulator { counters: SlotCounters::new(&layout), prefixes: Vec::new(), samplers: Default::default() };
     let groups = Groups::new(&prefixes, |prefix| {
-        let (network, destination) = get_newest_destination(pair, prefix);
-        let classes = [NEW, OLD].map(|side| pair.simulations[side].get_class(prefix.destinations[side]?));
-        (classes, get_slice_key(network, destination))
+        [NEW, OLD].map(|side| pair.simulations[side].get_class(prefix.destinations[side]?))
     });
     let accumulators = groups.par_iter().fold(create_accumulator, |mut accumulator, group| {
-        accumulator.add_group(pair, group, &hash_order);
+        accumulator.add_group(pair, group, &all_routers);
         accumulator
     });
     let total = accumulators.reduce_with(Accumulator::merge).unwrap_or_else(create_accumulator);

@@ -5,7 +5,7 @@ use crate::error::{AnalysisError, Result};
 use crate::groups::Groups;
 use crate::path::get_next_hop;
 use crate::routes::escape_formula;
-use crate::slice::{get_slice_key, list_origin_routers};
+use crate::slice::{OriginSetOrder, get_slice_key};
 use crate::{ChangeKind, DiffFilter};
 use itertools::Itertools;
 use metaroute_engine::{Model, Simulation};
@@ -71,7 +71,10 @@ impl DiffRows {
         });
         let mut groups: Vec<_> = groups.par_iter().filter_map(list_rows).collect();
         // Slices are in this order too, so the order of rows does not depend on their number.
-        groups.sort_by_cached_key(|(group, _)| (list_origin_routers(network, group[0]).collect_vec(), group[0]));
+        let order = OriginSetOrder::new(network);
+        groups.sort_by(|(left, _), (right, _)| {
+            order.compare_destinations(left[0], right[0]).then(left[0].cmp(&right[0]))
+        });
         Ok(Self { groups })
     }
 

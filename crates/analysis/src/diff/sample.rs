@@ -32,9 +32,8 @@ impl SampledChange {
 pub(super) struct HashOrder(Vec<(u64, RouterId)>);
 
 impl HashOrder {
-    pub(super) fn new(network: &Network) -> Self {
-        let routers = network.list_routers();
-        Self(routers.map(|router| (network.get_origin_hash(router), router)).sorted_unstable().collect())
+    pub(super) fn new(network: &Network, routers: impl IntoIterator<Item = RouterId>) -> Self {
+        Self(routers.into_iter().map(|router| (network.get_origin_hash(router), router)).sorted_unstable().collect())
     }
 
     /// Returns the hash and the router of each route to a prefix, in ascending order.
@@ -73,11 +72,6 @@ impl Sampler {
                 self.insert_change(SampledChange { key: hash / weight, prefix, router, weight });
             }
         }
-    }
-
-    /// Offers one change, whose `hash` is that of its prefix plus that of its router.
-    pub(super) fn offer_change(&mut self, prefix: IpNet, weight: u64, hash: u64, router: RouterId) {
-        self.offer_changes(prefix, weight, std::iter::once((hash, router)), |_| true);
     }
 
     fn insert_change(&mut self, change: SampledChange) {

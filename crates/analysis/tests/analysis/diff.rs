@@ -189,3 +189,27 @@ fn network_update_matches_routers_by_name_and_destinations_by_prefix() {
     assert_eq!(causes, expected);
     assert_eq!(diff.samples.last().unwrap().old_path, ["a", "b", "c"]);
 }
+
+/// One router originates 600 prefixes with 200 distinct attribute values, which `create_policy` ignores.
+#[test]
+fn the_prefixes_of_one_origin_are_divided_evenly_and_give_the_same_diff() {
+    let rows = (0..600).map(|index| format!("10.{}.{}.0/24,c,{}", index / 256, index % 256, index * 7 % 200));
+    let network = Network::from_csv(
+        "name,region\na,west\nb,north\nc,east",
+        "router,neighbor,delay_us\na,b,1\nb,c,1\na,c,10",
+        &format!("prefix,router,med\n{}", rows.format("\n")),
+    );
+    let (network, [base, policy]) =
+        (network.unwrap(), ["hops, delay", "delay, hops"].map(|order| create_policy(order, "")));
+    let (job, state) =
+        (create_dry_run(&policy, Some(&base), "", ""), NetworkState { epoch: 0, network: network.clone() });
+    for slice in Slice::list_all(4) {
+        let output = Executor::new().run_slice(&state, &job, slice, &Progress::default()).unwrap();
+        let changed_count = normalize_dry_run(output.finish(&job, &network).unwrap()).diff.unwrap().changed_count;
+        assert!((100..200).contains(&changed_count), "{slice:?} has {changed_count} prefixes");
+    }
+    assert_eq!(run_dry_run(&network, &job, 1), run_dry_run(&network, &job, 4));
+    let [whole, divided] =
+        [1, 4].map(|count| write_full_diff(&network, [base.clone(), policy.clone()], DiffFilter::default(), count));
+    assert_eq!((whole.lines().count(), &whole), (600, &divided));
+}
