@@ -47,6 +47,7 @@ pub(crate) struct SharedFunction {
 /// Renders the filters of one router.
 pub(crate) struct FilterWriter<'a> {
     pub(crate) encoding: &'a Encoding,
+    pub(crate) translator: &'a Translator,
     pub(crate) prefix_sets: PrefixSets<'a>,
     /// By the expression that each returns. A function calls only earlier ones.
     pub(crate) functions: IndexMap<String, SharedFunction>,
@@ -55,9 +56,10 @@ pub(crate) struct FilterWriter<'a> {
 }
 
 impl<'a> FilterWriter<'a> {
-    pub(crate) fn new(encoding: &'a Encoding) -> Self {
+    pub(crate) fn new(encoding: &'a Encoding, translator: &'a Translator) -> Self {
         Self {
             encoding,
+            translator,
             prefix_sets: PrefixSets::new(&encoding.scope),
             functions: IndexMap::new(),
             lookups: IndexMap::new(),

@@ -57,6 +57,7 @@ struct Export<'a> {
     network: &'a Network,
     generation: Generation,
     encoding: Encoding,
+    translator: Translator,
     own_routes: Vec<originations::OwnRoutes>,
     router_ids: Vec<Ipv4Addr>,
     asns: Vec<u32>,
@@ -100,6 +101,7 @@ impl<'a> Export<'a> {
             network,
             generation,
             encoding,
+            translator,
             links,
         })
     }

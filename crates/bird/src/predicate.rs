@@ -32,9 +32,12 @@ impl FilterWriter<'_> {
                     expression
                 }
             }
-            Predicate::PrefixIn(set) => join_expressions(self.prefix_sets.render_tests(set), "||", false),
+            Predicate::PrefixIn(set) => {
+                join_expressions(self.prefix_sets.render_tests(self.translator.get_list(set)), "||", false)
+            }
             Predicate::Authorizes(table, origin) => self.lookups.get(predicate).cloned().unwrap_or_else(|| {
-                let expression = self.render_predicate(&origin.expand_lookup(&table.split_by_origin()));
+                let expression =
+                    self.render_predicate(&origin.expand_lookup(&self.translator.get_list(table).split_by_origin()));
                 self.lookups.entry(predicate.clone()).or_insert(expression).clone()
             }),
             Predicate::RankIn { min: ABSENT_RANK.., .. } => false.to_string(),

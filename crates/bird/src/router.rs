@@ -68,7 +68,7 @@ impl Export<'_> {
 
     fn render_generation(&self, router: RouterId, previous_text: &str) -> String {
         let (scope, own_routes) = (&self.encoding.scope, &self.own_routes[router.index()]);
-        let mut writer = FilterWriter::new(&self.encoding);
+        let mut writer = FilterWriter::new(&self.encoding, &self.translator);
         let previous_sessions = list_session_heads(previous_text);
         let arcs = self.network.get_incoming_arcs(router).iter().enumerate();
         let sessions =

@@ -31,6 +31,6 @@ impl Simulation {
             (Arc::new(table), 0)
         };
         let results = classes.iter().map(build_table).collect();
-        Self::from_results(model.clone(), graph.clone(), classes, results)
+        Self::from_results(model.clone(), graph.clone(), classes.into(), results)
     }
 }

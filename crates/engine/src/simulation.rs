@@ -11,7 +11,7 @@ use std::sync::Arc;
 #[derive(Clone)]
 pub struct Simulation {
     model: Arc<Model>,
-    classes: Arc<Classes>,
+    pub(crate) classes: Arc<Classes>,
     pub(crate) graph: Arc<Graph>,
     pub(crate) tables: Arc<[Arc<Table>]>,
     totals: Totals,
@@ -26,7 +26,7 @@ impl Simulation {
         for ((_, change_count), destinations) in results.iter_mut().zip(classes.iter()) {
             *change_count *= destinations.len() as u64;
         }
-        Self::from_results(model, graph, classes, results)
+        Self::from_results(model, graph, classes.into(), results)
     }
 
     /// Returns the totals of [`Self::converge`]. It is faster and needs less memory, because it keeps no table.
@@ -38,7 +38,7 @@ impl Simulation {
     pub(crate) fn from_results(
         model: Arc<Model>,
         graph: Arc<Graph>,
-        classes: Classes,
+        classes: Arc<Classes>,
         results: Vec<ClassResult>,
     ) -> Self {
         let compute_totals = |(&(ref table, route_change_count), class): (&ClassResult, _)| Totals {
@@ -47,7 +47,7 @@ impl Simulation {
         };
         let totals = results.iter().zip((0..).map(ClassId)).map(compute_totals).sum();
         let tables = results.into_iter().map(|(table, _)| table).collect();
-        Self { model, graph, classes: Arc::new(classes), tables, totals }
+        Self { model, graph, classes, tables, totals }
     }
 
     /// Audits the routes to `destination` with the reference evaluator, at every `stride`-th router.

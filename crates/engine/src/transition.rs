@@ -31,7 +31,7 @@ impl Simulation {
         let is_rollout = !has_same_policy || !translation.is_identity();
         let graph = self.derive_graph(&model, &translation);
         let find_old_class = |destination| self.get_class(translation.find_old_destination(destination)?);
-        let classes = Classes::derive(&model, &graph, destinations, old_model, self.classes(), find_old_class);
+        let classes = Classes::derive(&model, &graph, destinations, old_model, &self.classes, find_old_class);
         let representatives = classes.iter().map(|destinations| destinations[0]).collect_vec();
         let arc_count = model.network().arc_count();
         let difference = Difference::new(old_model, &model, &translation, &representatives)

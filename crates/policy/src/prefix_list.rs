@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use compact_str::CompactString;
@@ -50,12 +51,12 @@ impl PrefixRange {
 pub type ListKey = u64;
 
 /// A set of prefixes. That of a *VRP table* is the set that its entries cover, and each entry also authorizes an origin
-/// AS. Cloning, hashing and comparing take constant time, and the last two ignore the name.
+/// AS. Cloning, hashing and comparing take constant time, and the last two ignore the name and the slot.
 #[derive(Clone, Debug)]
 pub struct PrefixList {
     key: ListKey,
-    /// Unlike `key`, this is the same in every process.
-    pub(crate) first_address_bits: u64,
+    /// See [`crate::ir::ListReference`]. It is the same in every process.
+    slot: Option<NonZeroU64>,
     content: Arc<NamedEntries>,
 }
 
@@ -203,24 +204,29 @@ impl PrefixList {
         Self { content: NamedEntries { name: name.into(), entries: self.entries.clone() }.into(), ..*self }
     }
 
+    /// A `slot` of 0 counts as none.
+    pub(crate) fn with_slot(&self, slot: Option<ListKey>) -> Self {
+        Self { slot: slot.and_then(NonZeroU64::new), ..self.clone() }
+    }
+
     fn from_sorted(name: String, ranges: Vec<PrefixRange>, authorizations: Vec<Authorization>) -> Self {
         let mut is_used = [[false; 129]; 2];
         for range in &ranges {
             is_used[split_prefix(&range.prefix).0][usize::from(range.prefix.prefix_len())] = true;
         }
         let block_lengths = is_used.map(|is_used| (0..=128).filter(|&length| is_used[usize::from(length)]).collect());
-        let first_address_bits = ranges.first().map_or(0, |range| (split_prefix(&range.prefix).1 >> 64) as u64);
         let entries = Arc::new(Entries { ranges, authorizations, block_lengths });
         Self {
             key: compute_fingerprint(&entries) as ListKey,
-            first_address_bits,
+            slot: None,
             content: NamedEntries { name: name.as_str().into(), entries }.into(),
         }
     }
 
-    /// Returns a flag for a VRP table, then for each entry its family, its lengths, its address and its authorization.
+    /// Returns the slot, a flag for a VRP table, then for each entry its family, its lengths, its address and its authorization.
     pub(crate) fn encode_entries(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(1 + 8 * self.ranges().len() + 5 * self.entries.authorizations.len());
+        let mut bytes = Vec::with_capacity(9 + 8 * self.ranges().len() + 5 * self.entries.authorizations.len());
+        bytes.extend(self.slot().unwrap_or(0).to_le_bytes());
         bytes.push(self.is_vrp_table().into());
         for (index, &PrefixRange { prefix, min_length, max_length }) in self.ranges().iter().enumerate() {
             bytes.extend([matches!(prefix, IpNet::V6(_)).into(), prefix.prefix_len(), min_length, max_length]);
@@ -241,7 +247,7 @@ impl PrefixList {
         fn take_bytes<const COUNT: usize>(bytes: &mut &[u8]) -> Option<[u8; COUNT]> {
             bytes.split_off(..COUNT)?.try_into().ok()
         }
-        let (&is_vrp_table, mut rest) = bytes.split_first()?;
+        let (&[slot @ .., is_vrp_table], mut rest) = bytes.split_first_chunk::<9>()?;
         let (mut ranges, mut authorizations) = (Vec::with_capacity(rest.len() / 8), Vec::new());
         while let Some([is_ipv6, length, min_length, max_length]) = take_bytes(&mut rest) {
             let prefix = match is_ipv6 {
@@ -256,12 +262,28 @@ impl PrefixList {
         }
         ranges.shrink_to_fit();
         authorizations.shrink_to_fit();
-        Some(Self::from_sorted(String::new(), ranges, authorizations))
+        Some(Self::from_sorted(String::new(), ranges, authorizations).with_slot(Some(u64::from_le_bytes(slot))))
     }
 
     #[inline]
     pub fn key(&self) -> ListKey {
         self.key
+    }
+
+    pub(crate) fn slot(&self) -> Option<ListKey> {
+        self.slot.map(NonZeroU64::get)
+    }
+
+    /// Identifies the list in a [`crate::Fact`]: its slot, or else its content.
+    #[inline]
+    pub fn fact_key(&self) -> ListKey {
+        self.slot().unwrap_or(self.key)
+    }
+
+    /// Returns bits that are the same in every process, and that a refresh of a list with a slot keeps.
+    pub(crate) fn get_stable_bits(&self) -> u64 {
+        let get_first_bits = || self.ranges().first().map_or(0, |range| (split_prefix(&range.prefix).1 >> 64) as u64);
+        self.slot().unwrap_or_else(get_first_bits)
     }
 
     /// The ranges, sorted. They are distinct unless this is a VRP table.

@@ -19,11 +19,12 @@ const SEGMENT_LENGTH: usize = 1 << 17;
 /// The list contains the prefix, or the VRP table lets an AS originate it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Fact {
+    /// The [`PrefixList::fact_key`].
     pub list: ListKey,
     pub origin: Option<u32>,
 }
 
-/// The facts that hold for a prefix, sorted and distinct. It means the same in every version of a policy.
+/// The facts that hold for a prefix, sorted and distinct.
 pub type Signature = Shared<Vec<Fact>>;
 
 /// The signatures of some prefixes.
@@ -124,7 +125,7 @@ impl Segment<'_> {
             let mut add_entry = |position: usize, entry: usize| {
                 for origin in [None].into_iter().chain(list.get_origin(entry, self.sorted[position].length).map(Some)) {
                     if (last_step.0, last_step.1) != (ids[position], origin) {
-                        let (node, _) = nodes.insert_full((ids[position], Fact { list: list.key(), origin }));
+                        let (node, _) = nodes.insert_full((ids[position], Fact { list: list.fact_key(), origin }));
                         last_step = (ids[position], origin, node as u32 + 1);
                     }
                     ids[position] = last_step.2;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use metaroute_engine::{Model, Progress, ShardSetup, Simulation};
 use metaroute_network::{GeneratorOptions, Network, generate_network};
-use metaroute_policy::ir::CompiledPolicy;
+use metaroute_policy::ir::{CompiledPolicy, EncodedNode};
 use metaroute_policy::{Sources, compile};
 use metaroute_protocol::{Blob, BlobPatch, Bytes, ShardId};
-use metaroute_testing::{LongLists, VersionChain, create_rng, for_each_seed};
+use metaroute_testing::{EditSequence, LongLists, VersionChain, create_rng, for_each_seed};
 
 /// The last version of a leader and a worker.
 #[derive(Default)]
@@ -76,6 +76,35 @@ fn each_version_of_a_random_chain_equals_its_sources() {
             chain.apply_random_change();
         }
     });
+}
+
+#[test]
+fn each_version_with_named_lists_equals_its_sources() {
+    for_each_seed(32, |seed| {
+        let (mut sequence, mut nodes) = (EditSequence::new(seed), Nodes::default());
+        for _ in 0..if sequence.policy.program.denials.len() > 50 { 6 } else { 25 } {
+            nodes.assert_version(&sequence.policy.sources, &sequence.network);
+            sequence.edit_policy();
+        }
+    });
+}
+
+#[test]
+fn refresh_of_a_list_that_all_rules_read_changes_no_rule() {
+    let encode_rules = |definition: &str, entry: &str| {
+        let rules: String =
+            (0..100).map(|index| format!("deny router.name == \"r{index}\" and prefix in bogons\n")).collect();
+        let text = format!(
+            "let bogons = {}
+            policy main = filter(distance(max = 9) {{ originate 0  extend add 1 }}) {{ {rules} }}",
+            definition.replace("ENTRY", entry)
+        );
+        let sources = Sources::new("main.mr", [("main.mr".into(), text), ("list.txt".into(), entry.into())].into());
+        EncodedNode::children(&Blob::from_value(sources).compile_policy().unwrap()).last().unwrap().id()
+    };
+    for definition in ["prefixes(\"list.txt\") orlonger", "[ENTRY, 192.0.2.0/24]"] {
+        assert_eq!(encode_rules(definition, "10.0.0.0/8"), encode_rules(definition, "11.0.0.0/8"), "{definition}");
+    }
 }
 
 #[test]

@@ -38,6 +38,8 @@ pub struct EditSequence {
     sections: [Vec<String>; SECTION_COUNT],
     /// The rows of `vrps.csv`.
     vrps: Vec<String>,
+    /// The prefixes of `listed.txt`, and those of the definitions `first` and `second`.
+    named_lists: [Vec<String>; 3],
     /// Whether the policy starts with an attribute that it does not read, which renumbers the others.
     has_unused_attribute: bool,
     /// The number of distinct communities, which decides how a route stores them.
@@ -65,7 +67,7 @@ impl EditSequence {
                 NetworkShape { router_count: 12, extra_link_count: 15, hub_degree: 0, destination_count: 6, ..shape };
         }
         let files = generate_network(&mut rng, &schema, shape);
-        let (network, (sections, vrps, has_unused_attribute, events, log)) =
+        let (network, (sections, vrps, named_lists, has_unused_attribute, events, log)) =
             (files.parse().expect("the network is valid"), Default::default());
         let mut sequence = Self {
             rng,
@@ -73,6 +75,7 @@ impl EditSequence {
             network,
             sections,
             vrps,
+            named_lists,
             has_unused_attribute,
             community_count,
             schema,
@@ -84,6 +87,7 @@ impl EditSequence {
         // Without insertions, each set of communities is a constant of the policy.
         let sections = if seed % 16 == 1 { &[0, 1, 3, 4, 5, 5, 7][..] } else { &[0, 1, 2, 3, 4, 4, 5, 6, 7, 8, 9] };
         (0..6).for_each(|_| sequence.insert_vrp());
+        (0..4).for_each(|_| sequence.edit_named_list());
         for _ in 0..rule_count {
             let section = *sections.choose(&mut sequence.rng).expect("there are sections");
             sequence.insert_rule(section);
@@ -107,14 +111,14 @@ impl EditSequence {
         }
     }
 
-    /// Inserts, removes or moves a rule, changes one of its conditions, prefix lists or amounts, or changes the VRPs.
+    /// Inserts, removes or moves a rule, changes one of its conditions, prefix lists or amounts, or changes a data file.
     pub fn edit_policy(&mut self) {
         let section = self.rng.random_range(0..SECTION_COUNT);
         let (rule_count, prefix) = (self.sections[section].len(), self.choose_prefix());
         let [index, other] = [(); 2].map(|()| self.rng.random_range(0..rule_count.max(1)));
         let term = self.generate_term(matches!(section, 0 | 5));
         let rules = &mut self.sections[section];
-        match self.rng.random_range(0..if rule_count == 0 { 1 } else { 14 }) {
+        match self.rng.random_range(0..if rule_count == 0 { 1 } else { 17 }) {
             0..=2 => self.insert_rule(section),
             3 => _ = rules.remove(index),
             4 => rules.swap(index, other),
@@ -125,6 +129,7 @@ impl EditSequence {
             9 | 10 => self.insert_vrp(),
             11 => self.vrps.retain(|_| self.rng.random_bool(0.7)),
             12 => self.has_unused_attribute ^= true,
+            13..=15 => self.edit_named_list(),
             _ => rules[index] = rules[index].replacen("add ", "add 1", 1),
         }
         self.compile_rules();
@@ -156,11 +161,26 @@ impl EditSequence {
         let source: String = TEMPLATE.split("{}").map(str::to_owned).interleave(sections).collect();
         let source =
             if self.has_unused_attribute { format!("attribute link.unused: optional 0..1{source}") } else { source };
-        let mut sources = Sources::from_text("test.mr", source);
+        let [listed, first, second] =
+            self.named_lists.each_ref().map(|list| list.iter().chain([&"192.0.2.0/24".into()]).join(", "));
+        let mut sources =
+            Sources::from_text("test.mr", format!("{source}\nlet first = [{first}]\nlet second = [{second}]"));
+        sources.files.insert("listed.txt".to_owned(), listed.replace(", ", "\n").into());
         let vrps = format!("ASN,IP Prefix,Max Length\nAS1,192.0.2.0/24,24\n{}", self.vrps.concat());
         sources.files.insert("vrps.csv".to_owned(), vrps.into());
         self.log.extend(sources.files.values().map(ToString::to_string));
         self.policy = Arc::new(compile(&sources).unwrap_or_else(|diagnostics| panic!("{diagnostics}")));
+    }
+
+    /// Inserts or removes a prefix, or makes two lists equal, or exchanges them.
+    fn edit_named_list(&mut self) {
+        let ([index, other], prefix) = ([(); 2].map(|()| self.rng.random_range(0..3)), self.choose_prefix());
+        match self.rng.random_range(0..8) {
+            0 | 1 => _ = self.named_lists[index].pop(),
+            2 => self.named_lists[index] = self.named_lists[other].clone(),
+            3 => self.named_lists.swap(index, other),
+            _ => self.named_lists[index].insert(0, prefix),
+        }
     }
 
     /// Inserts a VRP for a destination or its parent block. It often names the AS of an origin.
@@ -217,6 +237,11 @@ impl EditSequence {
             return format!("rpki_{}(\"vrps.csv\", {origin})", ["valid", "invalid", "not_found"][number % 3]);
         }
         match self.rng.random_range(0..if is_origination { 6 } else { 13 }) {
+            1 if number < 4 => {
+                let file = "prefixes(\"listed.txt\")";
+                let lists = [file, "first", "second", "first exact", "[first, second]", "[second, 10.0.0.0/9]"];
+                format!("prefix in {}", lists[self.rng.random_range(0..lists.len())])
+            }
             0 | 1 => format!("prefix in [{}]", (0..=number / 2).map(|_| self.choose_prefix()).join(", ")),
             2 => format!("not prefix in [{}]", self.choose_prefix()),
             3 => format!(

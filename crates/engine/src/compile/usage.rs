@@ -1,8 +1,10 @@
 //! What the statements of one part do, as far as the layout depends on it.
 
 use foldhash::{HashMap, HashSet};
-use metaroute_policy::ir::{Fingerprint, Member, OriginAs, Predicate, Rank, RuleList, Shared, Statement, Update};
-use metaroute_policy::{ComponentId, MemberPattern, poll_cancellation};
+use metaroute_policy::ir::{
+    Fingerprint, ListReference, Member, OriginAs, Predicate, Rank, RuleList, Shared, Statement, Update,
+};
+use metaroute_policy::{ComponentId, ListKey, MemberPattern, poll_cancellation};
 use std::collections::hash_map::Entry;
 use std::hash::Hash;
 use std::sync::Arc;
@@ -12,6 +14,8 @@ pub(crate) struct Usage {
     /// The members that a predicate names. `None` stands for all members of a register.
     pub(super) tested: HashSet<(ComponentId, Option<Member>)>,
     pub(super) tested_patterns: HashSet<(ComponentId, MemberPattern)>,
+    /// The slots of the prefix lists that a predicate reads.
+    slots: HashSet<ListKey>,
     /// The rank and the set of each assignment.
     pub(super) assignments: HashSet<(Option<Rank>, Vec<Member>)>,
     pub(super) assigned: HashSet<Member>,
@@ -34,6 +38,7 @@ pub(crate) struct Usage {
 enum Use {
     Test(ComponentId, Option<Member>),
     TestPattern(ComponentId, MemberPattern),
+    TestSlot(ListKey),
     Assign(Option<Rank>, Vec<Member>),
     Insert(Member, u64),
     Remove(Member, u64),
@@ -75,6 +80,10 @@ impl Usage {
         }
     }
 
+    pub(crate) fn reads_slot(&self, slot: ListKey) -> bool {
+        self.slots.contains(&slot)
+    }
+
     pub(super) fn can_remove(&self, member: &Member) -> bool {
         self.removed.contains_key(member) || self.removed_patterns.iter().any(|pattern| member.matches_pattern(pattern))
     }
@@ -85,8 +94,10 @@ impl Usage {
     }
 
     fn add_use(&mut self, used: Use) {
-        self.computes_ranks |=
-            !matches!(used, Use::Test(..) | Use::TestPattern(..) | Use::Assign(..) | Use::Bound { .. });
+        self.computes_ranks |= !matches!(
+            used,
+            Use::Test(..) | Use::TestPattern(..) | Use::TestSlot(_) | Use::Assign(..) | Use::Bound { .. }
+        );
         match used {
             Use::Test(register, member) => _ = self.tested.insert((register, member)),
             Use::Assign(rank, members) => {
@@ -96,6 +107,7 @@ impl Usage {
             Use::Insert(member, cost) => _ = self.inserted.insert(member, cost),
             Use::Remove(member, cost) => _ = self.removed.insert(member, cost),
             Use::TestPattern(register, pattern) => _ = self.tested_patterns.insert((register, pattern)),
+            Use::TestSlot(slot) => _ = self.slots.insert(slot),
             Use::RemovePattern(pattern) => _ = self.removed_patterns.insert(pattern),
             Use::Exclude(member) => _ = self.excluded.insert(member),
             Use::Bound { rank, is_lower } => {
@@ -155,6 +167,11 @@ impl CountedUsage {
     }
 
     fn count_predicate(&mut self, predicate: &Predicate, change: i32) {
+        if let Predicate::PrefixIn(ListReference::Slot(slot)) | Predicate::Authorizes(ListReference::Slot(slot), _) =
+            *predicate
+        {
+            self.count_use(Use::TestSlot(slot), change);
+        }
         match predicate {
             Predicate::Not(operand) => self.count_predicate(operand, change),
             Predicate::All(operands) | Predicate::Any(operands)

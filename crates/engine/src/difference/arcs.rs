@@ -83,8 +83,6 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
         counts_hops: (0..new.layout.registers.len()).map(is_hop_count).collect(),
     };
     let parts = new.functions.list_changed_parts(&old.functions, translation);
-    let is_usable =
-        |model: &Model, arc: ArcId| model.network().is_arc_up(arc) && model.get_extension(arc) != Extensions::CLOSED;
     let mut changes = Vec::new();
     let is_candidate = find_candidate_arcs(change, new);
     let mut has_candidate = vec![false; new.network().router_count()];
@@ -117,10 +115,17 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
     let mut guards = builder.guards.drain(..).map(create_guard).collect_vec();
     changes.into_iter().for_each(|change| guards[change.guard as usize].changes.push(change));
     let (GuardBuilder { prefix_tests, properties, .. }, programs) = (builder, change.programs.clone());
-    let lists = programs.parts.iter().chain([&programs.originations]).flat_map(|guard| guard.list_prefix_lists());
+    let versions = [old, new].map(|model| &*model.bound.translator);
+    let lists =
+        programs.parts.iter().chain([&programs.originations]).flat_map(|guard| guard.list_prefix_lists(versions));
     let origination_lists = properties.reads_originations().then(|| new.bound.translator.list_origination_lists());
-    let lists = lists.chain(origination_lists.into_iter().flatten()).unique().cloned().collect();
+    let lists =
+        lists.chain(origination_lists.into_iter().flatten()).unique_by(|list| list.fact_key()).cloned().collect();
     Some(ArcDifference { programs, guards, prefix_tests, properties, lists, node_count: initial_budget - budget.0 })
+}
+
+pub(super) fn is_usable(model: &Model, arc: ArcId) -> bool {
+    model.network().is_arc_up(arc) && model.get_extension(arc) != Extensions::CLOSED
 }
 
 /// Returns for each arc whether its state, its inputs or its statements may differ.

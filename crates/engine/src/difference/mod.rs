@@ -2,6 +2,7 @@
 
 mod arcs;
 mod class_filter;
+mod lists;
 mod originations;
 
 use crate::compile::{Layout, PrefixInputs, Test};
@@ -13,11 +14,13 @@ use crate::{ClassId, LANE_COUNT, Model, Table};
 use arcs::ArcDifference;
 pub(crate) use arcs::ArcDifferenceCache;
 use class_filter::{Filter, OpenGuards};
+use foldhash::HashMap;
 use itertools::Itertools;
+use lists::ListDifference;
 use metaroute_network::{DestinationId, Network, RouterId};
 use metaroute_policy::{Signatures, poll_cancellation};
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// An index into [`ArcDifference::guards`].
 type GuardId = u32;
@@ -28,6 +31,7 @@ const MAX_CHANGED_FRACTION: usize = 8;
 const MIN_BUDGET: usize = 100_000;
 
 /// An arc of the new network whose extension may differ from the old one for the routes that pass its *guard*.
+#[derive(PartialEq)]
 pub(crate) struct ArcChange {
     pub(crate) receiver: RouterId,
     pub(crate) slot: u32,
@@ -52,6 +56,7 @@ pub(crate) struct Difference<'a> {
     signatures: Signatures,
     /// Those that have a change.
     open_guards: OpenGuards,
+    lists: ListDifference,
     /// For each class, the routers whose origination has appeared, disappeared or changed.
     origins: Vec<SmallVec<[RouterId; 2]>>,
 }
@@ -88,8 +93,9 @@ impl<'a> Difference<'a> {
             .map(|(guard, id)| (&guard.filter, id));
         let open_guards = OpenGuards::new(new, (filters, &arcs.properties), (destinations, &signatures), &mut budget)?;
         let change = Change::new(old, &new.bound, translation, arcs.programs.clone());
-        let origins = originations::compare_originations(&change, destinations, &signatures);
-        Some(Self { layout: &new.layout, arcs, signatures, open_guards, origins })
+        let lists = ListDifference::new([old, new], translation, &prefixes, &mut budget)?;
+        let origins = originations::compare_originations(&change, destinations, &signatures, &lists);
+        Some(Self { layout: &new.layout, arcs, signatures, open_guards, lists, origins })
     }
 
     /// Whether so few of `arc_count` arcs have changed that a rollout should repair its tables.
@@ -104,7 +110,7 @@ impl<'a> Difference<'a> {
 
     /// Returns the number of changed arcs whose guard can pass for `class`.
     pub(crate) fn count_changed_arcs(&self, class: ClassId) -> u64 {
-        self.get_open_guards(class).iter().map(|&guard| self.arcs.guards[guard as usize].changes.len() as u64).sum()
+        self.list_changes(class).map(|changes| changes.len() as u64).sum()
     }
 
     /// Whether a changed arc can affect `class`. If its old `table` is known, a failed arc that it does not use cannot.
@@ -115,7 +121,7 @@ impl<'a> Difference<'a> {
                 || table
                     .is_none_or(|table| table.get_slot(receiver.index()) == slot || table.is_tied_slot(receiver, slot))
         };
-        self.get_open_guards(class).iter().flat_map(|&guard| &self.arcs.guards[guard as usize].changes).any(is_relevant)
+        self.list_changes(class).flatten().any(is_relevant)
     }
 
     /// Whether a changed arc can affect `class`, which is `destination` of `network`, whatever fails.
@@ -126,6 +132,13 @@ impl<'a> Difference<'a> {
         };
         let mut guards = self.get_open_guards(class).iter().map(|&guard| &self.arcs.guards[guard as usize]);
         guards.any(|guard| !guard.requires_origin || guard.changes.iter().any(leaves_origin))
+            || self.lists.list_changes(class.index()).any(|(_, changes)| !changes.is_empty())
+    }
+
+    /// Returns the changes of each guard that can pass for `class`, and of each list in which its facts differ.
+    fn list_changes(&self, class: ClassId) -> impl Iterator<Item = &[ArcChange]> {
+        let guarded = self.get_open_guards(class).iter().map(|&guard| &self.arcs.guards[guard as usize].changes[..]);
+        guarded.chain(self.lists.list_changes(class.index()).map(|(_, changes)| changes))
     }
 
     fn get_open_guards(&self, class: ClassId) -> &[GuardId] {
@@ -136,16 +149,34 @@ impl<'a> Difference<'a> {
         &self.arcs.guards[change.guard as usize].test
     }
 
-    /// Returns the inputs of the guards for a block, and each change with the lanes in which its guard can pass.
+    /// Returns the inputs of the guards for a block, and each change with the lanes in which its guard can pass. No arc
+    /// has a lane twice.
     pub(crate) fn list_block_changes(&self, classes: &[ClassId]) -> (PrefixInputs, Vec<(&ArcChange, LaneMask)>) {
         let (mut inputs, mut guard_lanes) = (PrefixInputs::default(), vec![0; self.arcs.guards.len()]);
         let signatures = classes.iter().map(|&class| self.signatures.get_signature(class.index()).as_slice());
         inputs.load_signatures(&self.arcs.prefix_tests, self.layout, signatures);
+        let mut list_lanes = BTreeMap::new();
         for (lane, &class) in classes.iter().enumerate() {
+            for (slot, changes) in self.lists.list_changes(class.index()) {
+                list_lanes.entry(slot).or_insert((changes, 0)).1 |= 1 << lane;
+            }
             self.get_open_guards(class).iter().for_each(|&guard| guard_lanes[guard as usize] |= 1 << lane);
         }
         let guards = self.arcs.guards.iter().zip(guard_lanes).filter(|&(_, lanes)| lanes != 0);
-        (inputs, guards.flat_map(|(guard, lanes)| guard.changes.iter().map(move |change| (change, lanes))).collect())
+        // The changes of lists come first, because they have no test.
+        let has_list_change = !list_lanes.is_empty();
+        let groups = list_lanes.into_values().chain(guards.map(|(guard, lanes)| (&guard.changes[..], lanes)));
+        let mut changes =
+            groups.flat_map(|(changes, lanes)| changes.iter().map(move |change| (change, lanes))).collect_vec();
+        if has_list_change {
+            let mut listed_lanes = HashMap::<_, LaneMask>::default();
+            changes.retain_mut(|(change, lanes)| {
+                let listed = listed_lanes.entry((change.receiver, change.slot)).or_default();
+                (*lanes, *listed) = (*lanes & !*listed, *lanes | *listed);
+                *lanes != 0
+            });
+        }
+        (inputs, changes)
     }
 }
 

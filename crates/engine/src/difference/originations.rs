@@ -1,5 +1,6 @@
 //! Finds the originations that have appeared, disappeared or changed their weight.
 
+use super::lists::ListDifference;
 use crate::model::Change;
 use itertools::{EitherOrBoth, Itertools};
 use metaroute_network::{DestinationId, Network, Origination, RouterId};
@@ -11,11 +12,12 @@ pub(super) fn compare_originations(
     change: &Change,
     destinations: &[DestinationId],
     signatures: &Signatures,
+    lists: &ListDifference,
 ) -> Vec<SmallVec<[RouterId; 2]>> {
     let (old, new, guard) = (&change.old.bound, change.new, &change.programs.originations);
     let (mut origins, mut candidates) = (vec![SmallVec::new(); destinations.len()], Vec::new());
     let has_same_values = new.has_same_origin_values(old);
-    if has_same_values && guard.is_false() && new.network.shares_originations_with(&old.network) {
+    if has_same_values && guard.is_false() && lists.is_empty() && new.network.shares_originations_with(&old.network) {
         return origins;
     }
     for (class, &destination) in destinations.iter().enumerate() {
@@ -34,7 +36,10 @@ pub(super) fn compare_originations(
                     let (read_old, read) = (old.read_origination(old_entry), new.read_origination(entry));
                     let has_same_inputs = has_same_values
                         || guard.has_same_inputs((&old.translator, &read_old), (&new.translator, &read));
-                    if !has_same_inputs || guard.holds(&new.translator, &read, signatures.get_signature(class)) {
+                    if !has_same_inputs
+                        || lists.has_changed_facts(class)
+                        || guard.holds(&new.translator, &read, signatures.get_signature(class))
+                    {
                         candidates.push((class, [(old, old_entry), (new, entry)]));
                     }
                 }
@@ -45,12 +50,11 @@ pub(super) fn compare_originations(
         return origins;
     }
     let prefixes = candidates.iter().map(|&(class, _)| new.network.get_prefix(destinations[class])).collect_vec();
-    let lists = [old, new].into_iter().flat_map(|policy| policy.policy.prefix_lists());
-    let signatures = Signatures::new(crate::IndexSet::from_iter(lists), &prefixes);
+    let signatures = [old, new].map(|policy| Signatures::new(policy.translator.list_origination_lists(), &prefixes));
     for (index, (class, sides)) in candidates.into_iter().enumerate() {
         poll_cancellation();
         let [old, new] =
-            sides.map(|(policy, origination)| policy.originate(origination, signatures.get_signature(index)));
+            [0, 1].map(|side| sides[side].0.originate(sides[side].1, signatures[side].get_signature(index)));
         origins[class].extend((old != new).then_some(sides[1].1.router));
     }
     origins

@@ -37,14 +37,14 @@ impl ShardSetup {
         let previous = previous.filter(has_same_registers);
         let find_classes = || {
             let destinations = network.list_destinations().collect_vec();
-            let Some(old) = previous else { return Classes::new(&model, &destinations) };
+            let Some(old) = previous else { return Classes::new(&model, &destinations).into() };
             let translation = Translation::new(old.model.network(), network);
             let find_old_class = |destination| old.classes.get_class(translation.find_old_destination(destination)?);
             Classes::derive(&model, &schedule, &destinations, &old.model, &old.classes, find_old_class)
         };
         let load_classes = || match previous.filter(|old| Classes::are_equal(&old.model, &model)) {
             Some(old) => old.classes.clone(),
-            None => find_classes().into(),
+            None => find_classes(),
         };
         let classes = model.all_classes.get_or_init(load_classes).clone();
         let order = match same_border.filter(|old| Arc::ptr_eq(&old.classes, &classes)) {

@@ -109,7 +109,7 @@ impl<'a> Checker<'a> {
         let ([file @ Expr { kind: ExprKind::Symbol(path), .. }], []) = (&call.positional[..], &call.named[..]) else {
             return self.report_in(term, Diagnostic::error(term.span(), "`asns` takes a quoted path"));
         };
-        let parsed = self.load_data_file(term.with_expression(file), path, FileKind::AsSet)?;
+        let (_, parsed) = self.load_data_file(term.with_expression(file), path, FileKind::AsSet)?;
         let Ok(FileContent::AsSet(set)) = &parsed.content else { unreachable!("the file was parsed as an AS-set") };
         self.charge_size(set.asns.len(), term.span())?;
         members.integers.extend(set.asns.iter().map(|&asn| [asn.into(); 2]));

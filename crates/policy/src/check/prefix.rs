@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -17,7 +17,7 @@ use crate::registry::is_json;
 use crate::syntax::ast::{ExprKind, MatchType};
 use crate::syntax::{PrefixEntries, abbreviate_entries};
 use crate::weak_cache::get_or_build;
-use crate::{Diagnostic, ListKey, PrefixList, PrefixListId, Span};
+use crate::{Diagnostic, ListKey, PrefixList, PrefixListId, Span, hash_content};
 
 /// A list of at most this many expressions does not count them toward the limit, and is collected at each use. A larger one
 /// counts them at its first use.
@@ -29,6 +29,8 @@ pub(super) struct PrefixLists {
     large_lists: HashMap<(Span, Option<FrameId>), (PrefixListId, Option<BareItem>)>,
     /// By [`PrefixList::key`] and by [`ListCharge::key`].
     ids: HashMap<ListKey, PrefixListId>,
+    /// Those of the program's lists.
+    slots: HashSet<ListKey>,
     /// The part of [`Checker::expanded_size`] that is prefixes.
     pub charged_size: usize,
 }
@@ -42,14 +44,23 @@ pub(super) struct ListCharge {
 }
 
 /// A file, or consecutive prefixes of a literal list.
-struct Part {
+struct Part<'a> {
     entries: Arc<PrefixEntries>,
     match_type: Option<MatchType>,
     /// Applies if there is no `match_type` and `entries` has a bare block.
     bare_item: BareItem,
+    /// The name of the outermost `let` around it, or else the key of its file.
+    label: Option<&'a str>,
 }
 
-type Parts = SmallVec<[Part; 1]>;
+type Parts<'a> = SmallVec<[Part<'a>; 1]>;
+
+/// Returns the slot of a list whose parts have these labels and match types, unless there are none.
+pub(super) fn compute_slot<'a>(labels: impl IntoIterator<Item = (&'a str, Option<MatchType>)>) -> Option<ListKey> {
+    let labels = labels.into_iter().dedup().map(|(label, match_type)| (label, match_type.map(|own| own as u8)));
+    let labels = Some(labels.collect_vec()).filter(|labels| !labels.is_empty())?;
+    Some(hash_content(&postcard::to_stdvec(&labels).expect("each length is known")) as ListKey)
+}
 
 /// The union of several lists.
 struct Concatenation(PrefixList);
@@ -63,7 +74,9 @@ impl<'a> Checker<'a> {
                 self.tracer.log_event(Event::Untraceable);
                 known
             }
-            None => self.build_list(term, aliases.last().map(|&(id, _)| self.definitions[id].get_name_span()))?,
+            None => {
+                self.build_list(term, aliases.last().map(|&(id, _)| self.definitions[id].syntax.name.text.as_str()))?
+            }
         };
         if let Some(item) = bare_item {
             self.allow_lists.record_test(item, list.span());
@@ -71,10 +84,10 @@ impl<'a> Checker<'a> {
         Some(id)
     }
 
-    fn build_list(&mut self, term: Term<'a>, name: Option<Span>) -> Option<(PrefixListId, Option<BareItem>)> {
+    fn build_list(&mut self, term: Term<'a>, name: Option<&'a str>) -> Option<(PrefixListId, Option<BareItem>)> {
         let (initial_size, frame_count, argument_count) = (self.expanded_size, self.frames.len(), self.arguments.len());
         let mut parts = Parts::new();
-        self.collect_parts(term, None, &mut parts)?;
+        self.collect_parts(term, (name, None), &mut parts)?;
         self.frames.truncate(frame_count);
         self.arguments.truncate(argument_count);
         let is_large = self.expanded_size - initial_size > MAX_UNCHARGED_SIZE;
@@ -91,34 +104,50 @@ impl<'a> Checker<'a> {
     }
 
     /// Appends the parts of the expanded `term`. Of several match types around a part, the innermost applies.
-    fn collect_parts(&mut self, term: Term<'a>, match_type: Option<MatchType>, parts: &mut Parts) -> Option<()> {
+    fn collect_parts(
+        &mut self,
+        term: Term<'a>,
+        (label, match_type): (Option<&'a str>, Option<MatchType>),
+        parts: &mut Parts<'a>,
+    ) -> Option<()> {
         let span = term.span();
         let (items, match_type) = match term.kind() {
             ExprKind::List(items) => (items.as_slice(), match_type),
             ExprKind::Qualified(list, own_type) => (std::slice::from_ref(&**list), Some(*own_type)),
             ExprKind::Prefixes(entries) => {
-                parts.push(Part { entries: entries.clone(), match_type, bare_item: BareItem::Literal(span) });
+                parts.push(Part { entries: entries.clone(), match_type, bare_item: BareItem::Literal(span), label });
                 return Some(());
             }
             ExprKind::PrefixFile(path) => {
-                let parsed = self.load_data_file(term, path, FileKind::PrefixList)?;
+                let (key, parsed) = self.load_data_file(term, path, FileKind::PrefixList)?;
                 let Ok(FileContent::PrefixList(entries)) = &parsed.content else {
                     unreachable!("the file was parsed as a prefix list")
                 };
-                parts.push(Part { entries: entries.clone(), match_type, bare_item: BareItem::File(span) });
+                parts.push(Part {
+                    entries: entries.clone(),
+                    match_type,
+                    bare_item: BareItem::File(span),
+                    label: label.or(Some(key)),
+                });
                 return Some(());
             }
             _ => return self.report_mismatch(term, "a prefix or a prefix list", &["prefixes"]),
         };
         let collect_item = |checker: &mut Self, item| {
-            let item = checker.expand_term(term.with_expression(item))?;
-            checker.collect_parts(item, match_type, parts)
+            let (item, aliases) = checker.expand_with_aliases(term.with_expression(item))?;
+            let name = aliases.last().map(|&(id, _)| checker.definitions[id].syntax.name.text.as_str());
+            checker.collect_parts(item, (label.or(name), match_type), parts)
         };
         self.check_nested(1, span, |checker| checker.check_each(items, collect_item)).map(drop)
     }
 
-    /// Returns the file `path`, which `term` names. Its content is no error.
-    pub(super) fn load_data_file(&mut self, term: Term<'a>, path: &str, kind: FileKind) -> Option<Arc<ParsedFile>> {
+    /// Returns the key and the content of the file `path`, which `term` names. The content is no error.
+    pub(super) fn load_data_file(
+        &mut self,
+        term: Term<'a>,
+        path: &str,
+        kind: FileKind,
+    ) -> Option<(&'a str, Arc<ParsedFile>)> {
         let result = self.files.find_dependency(term.span(), path, kind);
         let file = result.map_or_else(|diagnostic| self.report_in(term, *diagnostic), Some)?;
         self.record_file_reference(term.span(), file);
@@ -146,7 +175,7 @@ impl<'a> Checker<'a> {
         let has_error = parsed.defect.is_some() || parsed.semicolon_offset.is_some();
         self.tracer.log_event(if has_error { Event::Untraceable } else { Event::File(file, kind) });
         self.data_files.insert((file, kind), Some(parsed.clone()));
-        Some(parsed)
+        Some((self.files.get_key(file), parsed))
     }
 
     /// Counts the entries of an exported file toward the limit. An error is fatal, so that no rule parses it again.
@@ -160,7 +189,7 @@ impl<'a> Checker<'a> {
         Some(parsed)
     }
 
-    fn concatenate_parts(&mut self, parts: &[Part], name: Option<Span>, span: Span) -> Option<PrefixListId> {
+    fn concatenate_parts(&mut self, parts: &[Part], name: Option<&str>, span: Span) -> Option<PrefixListId> {
         let lists: SmallVec<[_; 1]> = parts.iter().map(|part| part.entries.get_list(part.match_type)).collect();
         let key = lists.iter().exactly_one().map_or_else(|_| compute_fingerprint(&lists) as ListKey, |list| list.key());
         let charge = ListCharge { key, size: lists.iter().map(|list| list.ranges().len()).sum() };
@@ -169,26 +198,26 @@ impl<'a> Checker<'a> {
             self.charge_size(charge.size, span)?;
             self.expanded_size -= charge.size;
         }
-        let name = name.map(|span| self.files.get_text(span));
         let list = if let [list] = lists[..] {
-            name.map_or_else(|| list.clone(), |name| list.with_name(&name))
+            name.map_or_else(|| list.clone(), |name| list.with_name(name))
         } else {
             let ranges = lists.iter().flat_map(|list| list.ranges()).copied();
             let union = get_or_build(&lists, || Concatenation(PrefixList::new(String::new(), ranges.collect())));
             self.tracer.retained.push(union.clone());
-            union
-                .0
-                .with_name(&name.unwrap_or_else(|| abbreviate_entries(parts.iter().map(|part| &*part.entries)).into()))
+            let abbreviate = || abbreviate_entries(parts.iter().map(|part| &*part.entries));
+            union.0.with_name(&name.map_or_else(abbreviate, str::to_owned))
         };
-        Some(self.add_prefix_list(&list, charge))
+        let slot = compute_slot(parts.iter().filter_map(|part| Some((part.label?, part.match_type))));
+        Some(self.add_prefix_list(&list.with_slot(slot), charge))
     }
 
-    /// Adds `list` to the program, unless it has one with the same ranges. `charge` must be within the limit.
+    /// Adds `list` to the program, unless it has one with the same ranges. `charge` must be within the limit. Only the
+    /// first list with a slot keeps it.
     pub(super) fn add_prefix_list(&mut self, list: &PrefixList, charge: ListCharge) -> PrefixListId {
         let (ids, lists) = (&mut self.prefix_lists.ids, &mut self.program.prefix_lists);
         let key_count = ids.len();
         let id = *ids.entry(list.key()).or_insert_with(|| {
-            lists.push(list.clone());
+            lists.push(list.with_slot(list.slot().filter(|&slot| self.prefix_lists.slots.insert(slot))));
             lists.len() - 1
         });
         if charge.key != list.key() {
@@ -198,7 +227,8 @@ impl<'a> Checker<'a> {
             self.expanded_size += charge.size;
             self.prefix_lists.charged_size += charge.size;
         }
-        let is_renamed = !std::ptr::eq(&*lists[id], &**list) && lists[id].name != list.name;
+        let is_renamed =
+            lists[id].slot() != list.slot() || (!std::ptr::eq(&*lists[id], &**list) && lists[id].name != list.name);
         self.tracer.log_event(Event::List(id, charge, is_renamed.then(|| list.clone())));
         id
     }

@@ -1,7 +1,7 @@
 //! Origin validation (RFC 6811).
 
 use super::condition::Subject;
-use super::prefix::ListCharge;
+use super::prefix::{ListCharge, compute_slot};
 use super::{Checker, Term};
 use crate::load::FileKind;
 use crate::parsed_files::FileContent;
@@ -50,8 +50,11 @@ impl<'a> Checker<'a> {
     }
 
     fn load_vrps(&mut self, term: Term<'a>, path: &str) -> Option<PrefixListId> {
-        let parsed = self.load_data_file(term, path, FileKind::Vrps)?;
+        let (key, parsed) = self.load_data_file(term, path, FileKind::Vrps)?;
         let Ok(FileContent::Vrps(table)) = &parsed.content else { unreachable!("the file was parsed as VRPs") };
-        Some(self.add_prefix_list(&table.list, ListCharge { key: table.list.key(), size: 0 }))
+        Some(self.add_prefix_list(
+            &table.list.with_slot(compute_slot([(key, None)])),
+            ListCharge { key: table.list.key(), size: 0 },
+        ))
     }
 }

@@ -51,8 +51,17 @@ fn find_longest_chain(pairs: &[[usize; 2]]) -> Vec<[usize; 2]> {
 }
 
 pub(super) fn trim_common_ends<'a, T: PartialEq>(old: &'a [T], new: &'a [T]) -> (&'a [T], &'a [T]) {
-    let start = old.iter().zip(new).take_while(|(old, new)| old == new).count();
+    trim_common_ends_by(old, new, T::eq).1
+}
+
+/// Also returns the length of the common start.
+pub(super) fn trim_common_ends_by<'a, T>(
+    old: &'a [T],
+    new: &'a [T],
+    is_same: impl Fn(&T, &T) -> bool,
+) -> (usize, (&'a [T], &'a [T])) {
+    let start = old.iter().zip(new).take_while(|(old, new)| is_same(old, new)).count();
     let (old, new) = (&old[start..], &new[start..]);
-    let end_length = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
-    (&old[..old.len() - end_length], &new[..new.len() - end_length])
+    let end_length = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| is_same(old, new)).count();
+    (start, (&old[..old.len() - end_length], &new[..new.len() - end_length]))
 }

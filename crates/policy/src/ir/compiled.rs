@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::invariant::find_invariant_member;
 use super::term_builder::Terms;
 use super::translate::compute_symbol_key;
-use super::{Fingerprint, compute_fingerprint};
+use super::{Fingerprint, ListTable, compute_fingerprint};
 use crate::weak_cache::{Retained, run_isolated};
 use crate::{
     Action, Attribute, Component, Diagnostic, Operand, Policy, PrefixList, Program, Sources, Span, compile, time_stage,
@@ -17,7 +17,7 @@ use crate::{
 /// A policy in the form that workers receive. It has no syntax and no positions, and versions share its unchanged parts.
 pub struct CompiledPolicy {
     pub(super) declarations: Arc<Declarations>,
-    pub(super) prefix_lists: Vec<PrefixList>,
+    pub(super) lists: Arc<ListTable>,
     /// Lets later versions find the lists that this one has decoded.
     _decoded_lists: Option<Retained>,
     pub(super) rules: Arc<Rules>,
@@ -136,8 +136,16 @@ impl CompiledPolicy {
         rules: Rules,
         source: Source,
     ) -> Self {
-        let fingerprint = compute_fingerprint(&(declarations.fingerprint, &prefix_lists, &rules));
-        Self { declarations, prefix_lists, _decoded_lists: None, rules: rules.into(), fingerprint, source }
+        let keys = prefix_lists.iter().map(|list| [list.key(), list.fact_key()]).collect_vec();
+        let fingerprint = compute_fingerprint(&(declarations.fingerprint, keys.as_flattened(), &rules));
+        Self {
+            declarations,
+            lists: ListTable::new(prefix_lists),
+            _decoded_lists: None,
+            rules: rules.into(),
+            fingerprint,
+            source,
+        }
     }
 
     /// The attributes, symbols and components. Every action is `keep`, and it has no `deny` rules and no prefix lists. Only
@@ -147,7 +155,11 @@ impl CompiledPolicy {
     }
 
     pub fn prefix_lists(&self) -> &[PrefixList] {
-        &self.prefix_lists
+        self.lists.lists()
+    }
+
+    pub fn list_table(&self) -> &Arc<ListTable> {
+        &self.lists
     }
 
     pub fn sources(&self) -> &Sources {

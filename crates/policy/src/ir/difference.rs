@@ -1,13 +1,15 @@
 //! The conditions under which two versions of a policy can compute different results.
 //!
 //! Such a *guard* reads attributes, the prefix and the route, like any other condition. The links for which it is false keep
-//! their results, and what remains of it for another link selects the routes to repair.
+//! their results, and what remains of it for another link selects the routes to repair. It compares the two sets of rules on
+//! the new content of each slot, so it ignores a list that has only been refreshed.
 
 use foldhash::{HashMap, HashSet};
 use itertools::{EitherOrBoth, Itertools};
 
 use super::alignment::align_items;
 use super::list::{List, Piece, list_middle_items};
+use super::list_table::resolve_list;
 use super::rule_changes::find_rule_changes;
 use super::shared::{Fingerprint, compute_fingerprint};
 use super::site::Site;
@@ -16,7 +18,7 @@ use super::term::{
     UNKNOWN_INPUT, conjoin, create_constant, create_differs, create_keep, disjoin, get_input_bit, join_operands,
     list_prefix_lists, negate,
 };
-use super::{Shared, Translator};
+use super::{ListTable, Shared, Translator};
 use crate::{Fact, Operand, PrefixList, Value, poll_cancellation};
 
 /// The guard of a changed default excludes the rules before it, unless there are more than this.
@@ -39,7 +41,8 @@ pub struct Guard {
 impl ProgramDifference {
     /// Returns `None` if the registers differ.
     pub fn new(old: &Translator, new: &Translator) -> Option<Self> {
-        let mut differ = Differ::default();
+        let (results, table_changes) = Default::default();
+        let mut differ = Differ { tables: [&old.lists, &new.lists], results, table_changes };
         Self::compare_programs(old, new, |old, new| differ.compare_actions(old, new))
     }
 
@@ -126,9 +129,10 @@ impl Guard {
         retain_sites((&self.condition, true), new, sites, &read_site);
     }
 
-    /// Returns the prefix lists that it reads.
-    pub fn list_prefix_lists(&self) -> Vec<&PrefixList> {
-        list_prefix_lists(vec![&self.condition])
+    /// Returns the prefix lists that it reads. `versions` are the old and the new one.
+    pub fn list_prefix_lists<'a>(&'a self, versions: [&'a Translator; 2]) -> impl Iterator<Item = &'a PrefixList> {
+        let tables = versions.map(|version| &*version.lists);
+        list_prefix_lists(vec![&self.condition]).into_iter().map(move |list| resolve_list(tables, list))
     }
 }
 
@@ -178,13 +182,13 @@ fn is_selective(term: &ConditionTerm, result: bool) -> bool {
 
 static NO_RULES: List<RuleTerm> = List::Short(Vec::new());
 
-#[derive(Default)]
-struct Differ {
+struct Differ<'a> {
+    tables: [&'a ListTable; 2],
     results: HashMap<(&'static str, [Fingerprint; 2]), ConditionTerm>,
     table_changes: HashMap<[PrefixList; 2], ConditionTerm>,
 }
 
-impl Differ {
+impl Differ<'_> {
     fn compare_terms<T>(
         &mut self,
         old: &Shared<T>,
@@ -271,15 +275,19 @@ impl Differ {
 
     fn compare_conditions(&mut self, old: &ConditionTerm, new: &ConditionTerm) -> ConditionTerm {
         use ConditionKind::{Authorizes, Not, PrefixIn};
+        let tables = self.tables;
+        let get_list = |reference| resolve_list(tables, reference);
         self.compare_terms(old, new, |differ| match (&old.kind, &new.kind) {
             (Not(old), Not(new)) => differ.compare_conditions(old, new),
             (Authorizes(old, old_source), Authorizes(new, source)) if old_source == source => {
-                differ.compare_tables(old, new)
+                differ.compare_tables(get_list(old), get_list(new))
             }
-            (PrefixIn(old), PrefixIn(new)) if new.is_vrp_table() => differ.compare_tables(old, new),
+            (PrefixIn(old), PrefixIn(new)) if get_list(new).is_vrp_table() => {
+                differ.compare_tables(get_list(old), get_list(new))
+            }
             // A changed range can be much larger than the set of prefixes that enter or leave the list.
-            (PrefixIn(old_list), PrefixIn(list)) if have_similar_sizes(old_list, list) => {
-                conjoin([differ.compare_tables(old_list, list), create_differs(old, new)])
+            (PrefixIn(old_list), PrefixIn(list)) if have_similar_sizes(get_list(old_list), get_list(list)) => {
+                conjoin([differ.compare_tables(get_list(old_list), get_list(list)), create_differs(old, new)])
             }
             _ => [true, false]
                 .into_iter()
@@ -289,7 +297,10 @@ impl Differ {
     }
 
     fn compare_tables(&mut self, old: &PrefixList, new: &PrefixList) -> ConditionTerm {
-        let create_test = || Shared::new(ConditionKind::PrefixIn(old.find_difference(new)).into());
+        if old == new {
+            return create_constant(false);
+        }
+        let create_test = || Shared::new(ConditionKind::PrefixIn((&old.find_difference(new)).into()).into());
         self.table_changes.entry([old.clone(), new.clone()]).or_insert_with(create_test).clone()
     }
 

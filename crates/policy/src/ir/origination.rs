@@ -58,6 +58,10 @@ impl Translator {
             }
         }
         list_prefix_lists(conditions)
+            .into_iter()
+            .map(|list| self.get_list(list))
+            .unique_by(|list| list.fact_key())
+            .collect()
     }
 
     /// Returns the distinct operations of the `originate` action of `register`.

@@ -1,6 +1,6 @@
 //! Conditions of the core IR.
 
-use super::{Member, Rank, Shared};
+use super::{ListReference, Member, Rank, Shared};
 use crate::{ComponentId, MemberPattern, PrefixList};
 
 /// A condition on the prefix and on the route before extension.
@@ -10,9 +10,9 @@ pub enum Predicate {
     Not(Box<Predicate>),
     All(Shared<Vec<Predicate>>),
     Any(Shared<Vec<Predicate>>),
-    PrefixIn(PrefixList),
+    PrefixIn(ListReference),
     /// Whether the VRP table lets the AS originate the prefix.
-    Authorizes(PrefixList, OriginAs),
+    Authorizes(ListReference, OriginAs),
     /// Whether the register is not absent and its rank is in `min..=max`.
     RankIn {
         register: ComponentId,
@@ -59,7 +59,7 @@ impl OriginAs {
     pub fn expand_lookup(self, lists: &[(u32, PrefixList)]) -> Predicate {
         let (Self::Rank { register, zero }, [_, _, ..]) = (self, lists) else {
             let test_list = |(asn, list): &(u32, PrefixList)| {
-                Predicate::all([self.test_origin(*asn), Predicate::PrefixIn(list.clone())])
+                Predicate::all([self.test_origin(*asn), Predicate::PrefixIn(list.into())])
             };
             return Predicate::any(lists.iter().map(test_list));
         };

@@ -236,8 +236,8 @@ impl<'a> RunFinder<'a> {
         discriminant(condition).hash(&mut state.content);
         let source = self.source;
         let hash_list_key = |id: usize, state: &mut ItemState| {
-            state.content.write_u64(source.program.prefix_lists[id].key());
-            state.add_to_boundary_hash(source.program.prefix_lists[id].first_address_bits);
+            state.content.write_u64(source.program.prefix_lists[id].fact_key());
+            state.add_to_boundary_hash(source.program.prefix_lists[id].get_stable_bits());
         };
         match *condition {
             Condition::Constant(value) => value.hash(&mut state.content),

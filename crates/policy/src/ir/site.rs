@@ -2,11 +2,11 @@
 
 use itertools::Either;
 
-use super::Translator;
 use super::list::{Item, List};
 use super::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm};
+use super::{ListReference, Translator};
 use crate::rule_index::Input;
-use crate::{ABSENT, Fact, Operand, Operation, PrefixList, Source, Value};
+use crate::{ABSENT, Fact, Operand, Operation, Source, Value};
 
 pub(super) struct Site<'a, R> {
     pub(super) translator: &'a Translator,
@@ -41,7 +41,7 @@ impl<'a, R: Fn(Operand) -> Value> Site<'a, R> {
         }
     }
 
-    fn has_fact(&self, list: &PrefixList, origin: Option<u32>) -> Option<bool> {
+    fn has_fact(&self, list: &ListReference, origin: Option<u32>) -> Option<bool> {
         Some(self.facts?.binary_search(&Fact { list: list.key(), origin }).is_ok())
     }
 

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::list::{List, Piece};
-use super::{Fingerprint, Shared, compute_fingerprint};
-use crate::{Comparison, ComponentId, MemberPattern, Operand, Operation, PrefixList, Source, Value};
+use super::{Fingerprint, ListReference, Shared, compute_fingerprint};
+use crate::{Comparison, ComponentId, MemberPattern, Operand, Operation, Source, Value};
 
 pub(super) type ConditionTerm = Shared<Term<ConditionKind>>;
 pub(super) type ActionTerm = Shared<Term<ActionKind>>;
@@ -59,8 +59,8 @@ pub(super) enum ConditionKind {
     /// The values are sorted.
     In(Operand, SmallVec<[Value; 2]>),
     Compare(Operand, Comparison, Operand),
-    PrefixIn(PrefixList),
-    Authorizes(PrefixList, Source),
+    PrefixIn(ListReference),
+    Authorizes(ListReference, Source),
     RouteCompare(ComponentId, Comparison, Operand),
     RouteHas(ComponentId, Operand),
     RouteMatches(ComponentId, MemberPattern),
@@ -149,7 +149,7 @@ impl ConditionKind {
 }
 
 /// Returns the prefix lists and VRP tables that the conditions in `pending` read.
-pub(super) fn list_prefix_lists(mut pending: Vec<&ConditionTerm>) -> Vec<&PrefixList> {
+pub(super) fn list_prefix_lists(mut pending: Vec<&ConditionTerm>) -> Vec<&ListReference> {
     let (mut lists, mut visited) = (Vec::new(), HashSet::default());
     while let Some(term) = pending.pop() {
         match &term.kind {

@@ -139,9 +139,9 @@ impl TermBuilder<'_> {
                 )
             }
             Condition::In(operand, ref values) => self.build_membership(operand, values),
-            Condition::PrefixIn(list) => ConditionKind::PrefixIn(program.prefix_lists[list].clone()),
+            Condition::PrefixIn(list) => ConditionKind::PrefixIn((&program.prefix_lists[list]).into()),
             Condition::Authorizes(list, origin) => {
-                ConditionKind::Authorizes(program.prefix_lists[list].clone(), origin)
+                ConditionKind::Authorizes((&program.prefix_lists[list]).into(), origin)
             }
             Condition::RouteCompare(id, comparison, operand) => {
                 let is_symbol = matches!(program.components[id].kind, ComponentKind::Ranked(_));

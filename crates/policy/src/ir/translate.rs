@@ -8,16 +8,17 @@ use smallvec::SmallVec;
 
 use super::compiled::{CompiledPolicy, Rules};
 use super::term::{ActionKind, ConditionKind, InputMask, get_input_bit};
-use super::{Member, OriginAs, Predicate, Rank, Register, Statement, Update};
+use super::{ListReference, ListTable, Member, OriginAs, Predicate, Rank, Register, Statement, Update};
 use crate::{
     ABSENT, Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Domain, MemberDomain, Operand,
-    Operation, Preference, Program, Scope, Source, Value, hash_content,
+    Operation, Preference, PrefixList, Program, Scope, Source, Value, hash_content,
 };
 
 /// One program as terms, and what translating them needs. In both, a symbol is its *key*: a hash of its text.
 #[derive(Clone)]
 pub struct Translator {
     pub(super) rules: Arc<Rules>,
+    pub(super) lists: Arc<ListTable>,
     pub(super) attributes: Vec<Declaration>,
     /// Without their actions and the domains of their members.
     pub(super) components: Vec<Component>,
@@ -71,20 +72,26 @@ fn convert_component(component: &Component, symbol_keys: &[Value]) -> Component 
 impl Translator {
     /// `symbols` extends [`Program::symbols`] with those of the network.
     pub fn new(program: &Program, symbols: &[String]) -> Self {
-        Self::build(program, symbols, |symbol_keys| Rules::new(program, symbol_keys).into())
+        let lists = ListTable::new(program.prefix_lists.clone());
+        Self::build(program, symbols, lists, |symbol_keys| Rules::new(program, symbol_keys).into())
     }
 
     /// As [`Self::new`], for the program of `policy`.
     pub fn from_compiled(policy: &CompiledPolicy, symbols: &[String]) -> Self {
-        Self::build(policy.declarations(), symbols, |_| policy.rules.clone())
+        Self::build(policy.declarations(), symbols, policy.lists.clone(), |_| policy.rules.clone())
     }
 
     /// Returns the translator of `policy`, which has the same declarations and symbols as this one.
     pub fn replace_rules(&self, policy: &CompiledPolicy) -> Self {
-        Self { rules: policy.rules.clone(), ..self.clone() }
+        Self { rules: policy.rules.clone(), lists: policy.lists.clone(), ..self.clone() }
     }
 
-    fn build(program: &Program, symbols: &[String], build_rules: impl FnOnce(&[Value]) -> Arc<Rules>) -> Self {
+    fn build(
+        program: &Program,
+        symbols: &[String],
+        lists: Arc<ListTable>,
+        build_rules: impl FnOnce(&[Value]) -> Arc<Rules>,
+    ) -> Self {
         let symbol_keys: Arc<[_]> = symbols.iter().map(|symbol| compute_symbol_key(symbol)).collect();
         let has_symbol_set =
             |component: &Component| component.kind.has_symbols() && !matches!(component.kind, ComponentKind::Ranked(_));
@@ -116,11 +123,17 @@ impl Translator {
                 symbol_keys.iter().zip(members).map(|(&key, symbol)| (key, symbol.as_str().into())).collect(),
             ),
             link_inputs: (0..InputMask::BITS).map(list_inputs).collect(),
+            lists,
             attributes,
             symbol_keys,
             link_operands,
             origin_operands,
         }
+    }
+
+    /// Returns a list that a rule of this program reads.
+    pub fn get_list<'a>(&'a self, reference: &'a ListReference) -> &'a PrefixList {
+        self.lists.find_list(reference).expect("a program has the lists of its rules")
     }
 
     /// The number of rules in the program.

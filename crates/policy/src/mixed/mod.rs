@@ -32,7 +32,7 @@ impl Policy {
                 .program
                 .prefix_lists
                 .iter()
-                .map(|list| intern_item(&mut program.prefix_lists, list.clone(), PartialEq::eq))
+                .map(|list| intern_item(&mut program.prefix_lists, list.with_slot(None), PartialEq::eq))
                 .collect(),
             first_file: files.len() as u32,
         };

@@ -57,7 +57,7 @@ pub(super) enum Event {
     Replay(Arc<Reads>),
     RouterName(Span),
     Symbol(Value, Option<AttributeId>, Span),
-    /// It has the list if the program's has another name.
+    /// It has the list if the program's has another name or slot.
     List(PrefixListId, ListCharge, Option<PrefixList>),
     /// Something that no trace can hold.
     Untraceable,

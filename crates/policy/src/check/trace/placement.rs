@@ -8,7 +8,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::{Checker, Trace, Unit};
-use crate::{PrefixListId, Span, Value};
+use crate::{ListKey, PrefixListId, Span, Value};
 
 /// The results of a trace in a program that has these `sites`, and these ids for its symbols and lists.
 pub(super) struct Placement<T> {
@@ -17,6 +17,8 @@ pub(super) struct Placement<T> {
     pub sites: Arc<Sites>,
     pub symbol_ids: Vec<Value>,
     pub list_ids: Vec<PrefixListId>,
+    /// Programs may share a node only if its terms are equal in both.
+    pub list_slots: Vec<Option<ListKey>>,
 }
 
 /// What a trace has read, in one version.
@@ -57,6 +59,10 @@ impl Sites {
 }
 
 impl Checker<'_> {
+    pub(super) fn get_list_slots(&self, ids: &[PrefixListId]) -> impl Iterator<Item = Option<ListKey>> {
+        ids.iter().map(|&id| self.program.prefix_lists[id].slot())
+    }
+
     pub(super) fn create_sites(&self, regions: Vec<Span>, data_files: Vec<u32>) -> Arc<Sites> {
         let files = regions[1..].iter().map(|region| region.file).chain(data_files.iter().copied()).dedup();
         let file_stamps = files.map(|file| (file, self.tracer.file_stamps[file as usize])).collect();

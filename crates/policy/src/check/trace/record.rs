@@ -129,7 +129,8 @@ impl Checker<'_> {
         };
         let relocation = Relocation::new(self, map_span);
         let symbol_ids = symbols.iter().map(|&(id, ..)| id).collect();
-        let placement = Placement { items: results.to_vec().into(), sites, symbol_ids, list_ids };
+        let list_slots = self.get_list_slots(&list_ids).collect();
+        let placement = Placement { items: results.to_vec().into(), sites, symbol_ids, list_ids, list_slots };
         let describe_definition = |id| {
             let (&name, definition) = self.definitions.get_index(id).expect("the id is that of a definition");
             (name.into(), definition.compute_fingerprint(self.files))

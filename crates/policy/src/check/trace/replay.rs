@@ -64,7 +64,9 @@ impl Checker<'_> {
         symbol_ids: Vec<Value>,
         list_ids: Vec<PrefixListId>,
     ) -> Arc<Vec<T>> {
-        let has_same_ids = last.symbol_ids == symbol_ids && last.list_ids == list_ids;
+        let has_same_ids = last.symbol_ids == symbol_ids
+            && last.list_ids == list_ids
+            && self.get_list_slots(&list_ids).eq(last.list_slots.iter().copied());
         let items = if has_same_ids && Arc::ptr_eq(&last.sites, sites) {
             return last.items.clone();
         } else if has_same_ids && last.sites.regions == sites.regions {
@@ -77,7 +79,9 @@ impl Checker<'_> {
             Arc::new(relocation.map_results(&last.items).collect())
         };
         if RegionIndex::new(&sites.regions).is_some() {
-            let placement = Arc::new(Placement { items: items.clone(), sites: sites.clone(), symbol_ids, list_ids });
+            let list_slots = self.get_list_slots(&list_ids).collect();
+            let placement =
+                Arc::new(Placement { items: items.clone(), sites: sites.clone(), symbol_ids, list_ids, list_slots });
             *trace.placement.lock().expect("no thread panics while it has the lock") = placement;
         }
         items

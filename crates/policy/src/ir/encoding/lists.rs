@@ -1,4 +1,4 @@
-//! The prefix lists of a policy. Rules refer to a list by the hash of its node.
+//! The prefix lists of a policy. Rules refer to a list by its slot, or else by the hash of its node.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -16,19 +16,23 @@ const MAX_GROUP_LENGTH: usize = 512;
 /// Consecutive lists, each with the hash of its node.
 pub(super) type ListGroup = Vec<(u128, Arc<PrefixList>)>;
 
-/// Also returns the hash of the node of each list.
+/// Also returns the hash of the node of each list that has no slot.
 pub(super) fn encode_lists<N: EncodedNode>(lists: &[PrefixList]) -> (Encoded<N>, HashMap<ListKey, u128>) {
-    let ends_group = |list: &PrefixList| {
-        FixedState::default().hash_one(list.first_address_bits).is_multiple_of(AVERAGE_GROUP_LENGTH)
-    };
-    let encode_list = |list: &PrefixList| get_or_build(&("list", list), || Encoded::from_bytes(list.encode_entries()));
+    let ends_group =
+        |list: &PrefixList| FixedState::default().hash_one(list.get_stable_bits()).is_multiple_of(AVERAGE_GROUP_LENGTH);
+    let encode_list =
+        |list: &PrefixList| get_or_build(&("list", list, list.slot()), || Encoded::from_bytes(list.encode_entries()));
     let encode_group = |group: &[PrefixList]| {
-        get_or_build(&("lists", group), || Encoded::<N>::from_parts(group.iter().map(encode_list).collect()))
+        let keys: Vec<_> = group.iter().map(|list| [list.key(), list.fact_key()]).collect();
+        get_or_build(&("lists", keys.as_flattened()), || {
+            Encoded::<N>::from_parts(group.iter().map(encode_list).collect())
+        })
     };
     let groups = lists.split_inclusive(ends_group).flat_map(|group| group.chunks(MAX_GROUP_LENGTH));
     let encoded = Encoded::from_parts(groups.map(encode_group).collect());
     let nodes = encoded.node.children().iter().flat_map(N::children);
-    let hashes = lists.iter().map(PrefixList::key).zip(nodes.map(N::get_hash)).collect();
+    let hashes = lists.iter().zip(nodes).filter(|(list, _)| list.slot().is_none());
+    let hashes = hashes.map(|(list, node)| (list.key(), node.get_hash())).collect();
     (encoded, hashes)
 }
 

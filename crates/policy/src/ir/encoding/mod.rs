@@ -113,7 +113,7 @@ impl CompiledPolicy {
     /// The result keeps the terms in memory too, so that the conversion of a later version finds them.
     pub fn encode<N: EncodedNode>(&self) -> Encoded<N> {
         let Rules { terms: Terms { parts, originations, rule_count }, known_members } = &*self.rules;
-        let (lists, list_hashes) = lists::encode_lists(&self.prefix_lists);
+        let (lists, list_hashes) = lists::encode_lists(self.prefix_lists());
         let always = create_constant(true);
         let rules = parts.iter().chain(originations).map(|action| (always.clone(), action.clone())).collect_vec();
         let parts = [
@@ -133,7 +133,8 @@ impl CompiledPolicy {
         let (rule_count, known_members): Metadata = postcard::from_bytes(metadata.get_bytes()).ok()?;
         let groups = lists::decode_lists(lists)?;
         let lists = groups.iter().flat_map(|group| group.iter()).map(|(hash, list)| (*hash, &**list));
-        let rules: Vec<RuleTerm> = terms::TermDecoder::new(lists.clone().collect()).decode_run(rules)?;
+        let unslotted_lists = lists.clone().filter(|(_, list)| list.slot().is_none()).collect();
+        let rules: Vec<RuleTerm> = terms::TermDecoder::new(unslotted_lists).decode_run(rules)?;
         let mut parts = rules.into_iter().map(|(_, action)| action).collect_vec();
         (parts.len() + 1 == 2 * known_members.len()).then_some(())?;
         let originations = parts.split_off(known_members.len());

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Encoded, EncodedNode, load_decoded};
-use crate::ir::Fingerprint;
 use crate::ir::list::{Chunk, Item, List};
 use crate::ir::runs::ListKind;
 use crate::ir::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm, RuleOrder};
 use crate::ir::term_builder::intern_term;
+use crate::ir::{Fingerprint, ListReference};
 use crate::weak_cache::get_or_build;
 use crate::{
     Comparison, ComponentId, ListKey, MemberPattern, Operand, Operation, PrefixList, Source, Value, poll_cancellation,
@@ -30,7 +30,15 @@ enum EncodedList {
     Long(Range<usize>),
 }
 
-/// A [`ConditionKind`] or an [`ActionKind`]. A prefix list is the hash of its node.
+/// A [`ListReference`].
+#[derive(Serialize, Deserialize)]
+enum EncodedReference {
+    Slot(ListKey),
+    /// The hash of the list's node.
+    Content([u8; 16]),
+}
+
+/// A [`ConditionKind`] or an [`ActionKind`].
 #[derive(Serialize, Deserialize)]
 enum EncodedTerm {
     Constant(bool),
@@ -39,8 +47,8 @@ enum EncodedTerm {
     Differs([TermIndex; 2]),
     In(Operand, SmallVec<[Value; 2]>),
     Compare(Operand, Comparison, Operand),
-    PrefixIn([u8; 16]),
-    Authorizes([u8; 16], Source),
+    PrefixIn(EncodedReference),
+    Authorizes(EncodedReference, Source),
     RouteCompare(ComponentId, Comparison, Operand),
     RouteHas(ComponentId, Operand),
     RouteMatches(ComponentId, MemberPattern),
@@ -94,7 +102,10 @@ impl<N: EncodedNode> RunEncoder<'_, N> {
         if let Some(&index) = self.conditions.get(&term.fingerprint()) {
             return index;
         }
-        let get_hash = |list: &PrefixList| self.list_hashes[&list.key()].to_le_bytes();
+        let encode_reference = |reference: &ListReference| match reference {
+            ListReference::Slot(slot) => EncodedReference::Slot(*slot),
+            ListReference::Content(list) => EncodedReference::Content(self.list_hashes[&list.key()].to_le_bytes()),
+        };
         let encoded = match term.kind {
             ConditionKind::Constant(value) => EncodedTerm::Constant(value),
             ConditionKind::Not(ref operand) => EncodedTerm::Not(self.encode_condition(operand)),
@@ -106,8 +117,8 @@ impl<N: EncodedNode> RunEncoder<'_, N> {
             }
             ConditionKind::In(operand, ref values) => EncodedTerm::In(operand, values.clone()),
             ConditionKind::Compare(left, comparison, right) => EncodedTerm::Compare(left, comparison, right),
-            ConditionKind::PrefixIn(ref list) => EncodedTerm::PrefixIn(get_hash(list)),
-            ConditionKind::Authorizes(ref table, source) => EncodedTerm::Authorizes(get_hash(table), source),
+            ConditionKind::PrefixIn(ref list) => EncodedTerm::PrefixIn(encode_reference(list)),
+            ConditionKind::Authorizes(ref table, source) => EncodedTerm::Authorizes(encode_reference(table), source),
             ConditionKind::RouteCompare(id, comparison, operand) => EncodedTerm::RouteCompare(id, comparison, operand),
             ConditionKind::RouteHas(id, operand) => EncodedTerm::RouteHas(id, operand),
             ConditionKind::RouteMatches(id, ref pattern) => EncodedTerm::RouteMatches(id, pattern.clone()),
@@ -171,7 +182,7 @@ impl<N> DecodedRun<'_, N> {
 }
 
 impl<'a> TermDecoder<'a> {
-    /// `lists` has each prefix list by the hash of its node.
+    /// `lists` has each prefix list without a slot, by the hash of its node.
     pub(super) fn new(lists: HashMap<u128, &'a PrefixList>) -> Self {
         Self { lists, conditions: HashSet::default(), actions: HashSet::default() }
     }
@@ -187,7 +198,10 @@ impl<'a> TermDecoder<'a> {
 
     /// Appends `term` to `run`.
     fn decode_term<N: EncodedNode>(&mut self, term: EncodedTerm, run: &mut DecodedRun<N>) -> Option<()> {
-        let find_list = |hash| self.lists.get(&u128::from_le_bytes(hash)).copied().cloned();
+        let find_list = |reference| match reference {
+            EncodedReference::Slot(slot) => Some(ListReference::Slot(slot)),
+            EncodedReference::Content(hash) => self.lists.get(&u128::from_le_bytes(hash)).map(|&list| list.into()),
+        };
         let kind = match term {
             EncodedTerm::Constant(value) => ConditionKind::Constant(value),
             EncodedTerm::Not(operand) => ConditionKind::Not(run.get_condition(operand)?),
@@ -200,8 +214,8 @@ impl<'a> TermDecoder<'a> {
             }
             EncodedTerm::In(operand, values) => ConditionKind::In(operand, values),
             EncodedTerm::Compare(left, comparison, right) => ConditionKind::Compare(left, comparison, right),
-            EncodedTerm::PrefixIn(hash) => ConditionKind::PrefixIn(find_list(hash)?),
-            EncodedTerm::Authorizes(hash, source) => ConditionKind::Authorizes(find_list(hash)?, source),
+            EncodedTerm::PrefixIn(list) => ConditionKind::PrefixIn(find_list(list)?),
+            EncodedTerm::Authorizes(table, source) => ConditionKind::Authorizes(find_list(table)?, source),
             EncodedTerm::RouteCompare(id, comparison, operand) => ConditionKind::RouteCompare(id, comparison, operand),
             EncodedTerm::RouteHas(id, operand) => ConditionKind::RouteHas(id, operand),
             EncodedTerm::RouteMatches(id, pattern) => ConditionKind::RouteMatches(id, pattern),
