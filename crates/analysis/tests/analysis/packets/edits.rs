@@ -71,8 +71,16 @@ fn incremental_comparison_equals_one_from_empty_tables() {
             assert_eq!(comparison.traffic, without_base.traffic);
             for result in without_base.assertions {
                 let count = comparison.assertions[result.line as usize - 1].violation_count;
-                match result.text == "valley-free" && edits_relation([&old_network, &sequence.network]) {
-                    // The new paths are judged under the relations of the base too.
+                // The new paths are judged under the relations and the demands of the base too.
+                let uses_base = match result.text.as_str() {
+                    "valley-free" => edits_relation([&old_network, &sequence.network]),
+                    "max utilization 5%" => {
+                        let [old, new] = [&old, &new].map(|side| side.model().network().without_events().to_files());
+                        old.demands != new.demands
+                    }
+                    _ => false,
+                };
+                match uses_base {
                     true => assert!(count >= result.violation_count),
                     false => assert_eq!(count, result.violation_count),
                 }
