@@ -26,7 +26,7 @@ def exercise_restore(monitor: Monitor) -> list[str]:
     cluster.power_off_nodes(*CONTROLLERS)
     for controller in CONTROLLERS:
         cluster.erase_disk(controller)
-    cluster.restore_backup(path, CONTROLLERS[0])
+        cluster.restore_backup(path, controller)
     cluster.repair_faults()
     monitor.wait_for_nodes()
     violations = find_token_violations(monitor, secrets, None)

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 const MAX_CLOCK_NANOSECONDS: i128 = 1 << 62;
 /// A new history starts above every term that this many restarts of controllers can reach meanwhile.
 const MAX_RESTART_COUNT: u64 = 8;
+/// A new history skips this many versions and epochs above the known ones, in case the clock is behind.
+const VERSION_GAP: u64 = 1000;
 
 /// The highest value of each number that is known to be used.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,13 +21,6 @@ pub struct Counters {
 }
 
 impl Counters {
-    /// An estimate for nodes that cannot be asked: terms and indexes grow by less than one each nanosecond, and epochs
-    /// by less than one each microsecond. If it is too low, the leader detects those nodes like any lost write.
-    pub(crate) fn estimate_from_clock() -> Self {
-        let nanoseconds = Timestamp::now().as_nanosecond().clamp(0, MAX_CLOCK_NANOSECONDS) as u64;
-        Self { term: nanoseconds, index: nanoseconds, version: 0, epoch: nanoseconds / 1000 }
-    }
-
     pub fn merge(self, other: Self) -> Self {
         Self {
             term: self.term.max(other.term),
@@ -35,10 +30,19 @@ impl Counters {
         }
     }
 
-    /// Returns the values with which a history starts that supersedes `self`.
-    pub(crate) fn plan_successor(self) -> Self {
+    /// Returns the values with which a history starts at `time` that supersedes `self`.
+    ///
+    /// The clock covers histories of which no reachable disk knows: terms and indexes grow by less than one each
+    /// nanosecond, epochs by less than one each microsecond, and versions by less than one each millisecond.
+    pub fn plan_successor(self, time: Timestamp) -> Self {
         let gap = MAX_RESTART_COUNT * TERM_SKIP_RANGE.end() + rand::random_range(TERM_SKIP_RANGE);
-        Self { term: self.term + gap, index: self.index + gap, version: self.version, epoch: self.epoch + 1 }
+        let nanoseconds = time.as_nanosecond().clamp(0, MAX_CLOCK_NANOSECONDS) as u64;
+        Self {
+            term: self.term.max(nanoseconds) + gap,
+            index: self.index.max(nanoseconds) + gap,
+            version: (self.version + VERSION_GAP).max(nanoseconds / 1_000_000),
+            epoch: (self.epoch + VERSION_GAP).max(nanoseconds / 1000),
+        }
     }
 
     pub fn get_position(self) -> LogPosition {

@@ -19,7 +19,7 @@ use tokio::sync::{oneshot, watch};
 /// Versions 2 to 4 added kinds of commands, 5 blobs that are trees, and 6 snapshots in chunks. Older encodings are read, so
 /// no data is converted. Version 7 added the checksums of rows, which the first start computes, and the cluster ID.
 /// It also has `chunk-patch/ID` records, and compresses JSON records of 8 KiB or more. Version 8 added the position of the
-/// last write and the boot log, without which a restore assumes less. Version 9 added the host of each shard.
+/// last write, without which a restore assumes less. Version 9 added the host of each shard.
 const FORMAT_VERSION: u32 = 9;
 const FIRST_VERSION_WITH_CHECKSUMS: u32 = 7;
 pub const FILE_NAME: &str = "controller.redb";

@@ -3,12 +3,10 @@
 use super::{
     attesters::ATTESTER_SETS_KEY,
     database::{CLUSTER_ID_KEY, FORMAT_VERSION_KEY, RECORDS, read_unchecked_value},
-    restore::{DISCARDED_VERSIONS_KEY, PENDING_HISTORY_KEY},
-    state_machine::HISTORY_IDS_KEY,
+    restore::PENDING_HISTORY_KEY,
 };
 use anyhow::{Context, ensure};
-use metaroute_protocol::HistoryId;
-use metaroute_transport::{catch_database_panic, decode_message};
+use metaroute_transport::catch_database_panic;
 use redb::{DatabaseError, ReadableDatabase, StorageError};
 use std::{
     fs::File,
@@ -72,28 +70,13 @@ pub fn has_backup_content(path: &Path) -> bool {
     catch_database_panic(inspect_file).unwrap_or(false)
 }
 
-/// What a backup records about the restores that preceded it.
-pub struct BackupHistory {
-    /// Those of all superseded histories, and then its own.
-    pub ids: Vec<HistoryId>,
-    /// The record at [`DISCARDED_VERSIONS_KEY`].
-    pub discarded_versions: Option<Vec<u8>>,
-}
-
-/// Returns the history of the backup at `path`, and its first and last record in `keys`. It writes nothing.
-pub fn summarize_backup(
-    path: &Path,
-    keys: RangeInclusive<String>,
-) -> anyhow::Result<(BackupHistory, [Option<bytes::Bytes>; 2])> {
+/// Returns the last record in `keys` of the backup at `path`. It writes nothing.
+pub fn read_last_record(path: &Path, keys: RangeInclusive<String>) -> anyhow::Result<Option<bytes::Bytes>> {
     catch_database_panic(|| {
         let store = redb::Builder::new().set_cache_size(CACHE_BYTES).open_read_only(path)?;
         let table = store.begin_read()?.open_table(RECORDS)?;
-        let history_ids = table.get(HISTORY_IDS_KEY)?.map(|record| decode_message(record.value())).transpose()?;
-        let discarded_versions = table.get(DISCARDED_VERSIONS_KEY)?.map(|record| record.value().to_vec());
-        let history = BackupHistory { ids: history_ids.unwrap_or_default(), discarded_versions };
-        let open_range = || table.range(keys.start().as_str()..=keys.end().as_str());
-        let rows = [open_range()?.next().transpose()?, open_range()?.next_back().transpose()?];
-        Ok((history, rows.map(|row| row.map(|(_, record)| record.value().to_vec().into()))))
+        let row = table.range(keys.start().as_str()..=keys.end().as_str())?.next_back().transpose()?;
+        Ok(row.map(|(_, record)| record.value().to_vec().into()))
     })
 }
 

@@ -3,9 +3,7 @@
 mod attester_sets;
 mod attesters;
 mod backup;
-mod boot_log;
 mod checksums;
-mod commit_evidence;
 mod compaction;
 mod counters;
 mod database;
@@ -13,7 +11,6 @@ mod elections;
 mod follower;
 mod fragments;
 mod integrity;
-mod late_writes;
 mod lineage;
 mod log_store;
 mod lost_entries;
@@ -21,9 +18,12 @@ mod lost_entries;
 mod model_check;
 mod network;
 mod peers;
+mod pending_restore;
 mod read_barrier;
 mod restart_barrier;
 mod restore;
+#[cfg(test)]
+mod restore_model_check;
 mod samples;
 mod shared_ages;
 mod snapshot;
@@ -35,26 +35,22 @@ mod tests;
 mod types;
 
 pub use attesters::NO_ATTESTERS;
-pub use commit_evidence::{CommitEvidence, decide_commit};
 pub use counters::Counters;
 pub use database::FILE_NAME as DATABASE_FILE_NAME;
 pub use integrity::{BackupOrigin, verify_backup};
-pub use integrity::{find_legacy_cluster_id, has_backup_content, summarize_backup};
-pub use restore::DISCARDED_VERSIONS_KEY;
+pub use integrity::{find_legacy_cluster_id, has_backup_content, read_last_record};
 pub use restore::HistorySummary;
 pub use samples::SAMPLE_POLL_INTERVAL;
 pub use shared_ages::{AgeTable, RolloutAge};
 pub use stored_history::StoredHistory;
-pub use types::{Applied, Record, ReplicatedState, WorkerAddresses, WorkerSet};
+pub use types::{Applied, Record, ReplicatedState};
 
 use attester_sets::AttesterSets;
 use database::{Database, read_value, write_value};
 use fragments::{MAX_FRAGMENT_BYTES, split_command};
 use log_store::LogStore;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{
-    Bytes, ConvergenceSample, HistoryId, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value,
-};
+use metaroute_protocol::{Bytes, ConvergenceSample, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value};
 use metaroute_transport::{BootId, ClusterConfig, Endpoint, NodeId, Role, load_database};
 use network::Network;
 use openraft::{Instant as _, LinearizerOption, Raft, ReadPolicy, async_runtime::WatchReceiver, errors::ForwardReason};
@@ -97,10 +93,7 @@ pub struct Consensus<S: ReplicatedState> {
     majority_position: tokio::sync::Mutex<LogPosition>,
     /// A term, and a value of `attested_position` whose entry the leader of that term is known to have.
     verified_term: watch::Sender<(u64, LogPosition)>,
-    /// The history of a restore that this controller has yet to complete.
-    pending_history_id: watch::Sender<Option<HistoryId>>,
-    is_restore_blocked: watch::Sender<bool>,
-    boot_log: watch::Sender<boot_log::BootLog>,
+    pending_restore: watch::Sender<Option<pending_restore::PendingRestore>>,
     /// Covers every status of a worker since this process started.
     worker_summary: watch::Sender<HistorySummary>,
     /// A committed entry that this controller lacks, possibly because it lags, and a node that has seen it.
@@ -122,13 +115,11 @@ impl<S: ReplicatedState> Consensus<S> {
 
     fn load(config: Arc<ClusterConfig>, id: NodeId, endpoint: Endpoint, directory: &Path) -> anyhow::Result<Self> {
         let database = Database::open(directory, &config.cluster_id)?;
-        let pending_history_id: Option<HistoryId> = read_value(&database.begin_read()?, restore::PENDING_HISTORY_KEY)?;
-        let is_restore_blocked = read_value(&database.begin_read()?, late_writes::RESTORE_BLOCKED_KEY)? == Some(true);
+        let pending_restore = watch::Sender::new(restore::read_pending_restore(&database.begin_read()?)?);
         let attested_position = read_value(&database.begin_read()?, attesters::ATTESTED_KEY)?.unwrap_or_default();
         let attested_position = watch::Sender::new(attested_position);
         let log_store = LogStore::load(database.clone())?;
         let last_position = log_store.get_last_log_id().map(types::to_position).unwrap_or_default();
-        let boot_log = boot_log::BootLog::record_start(&database, last_position)?;
         let mut barrier = RestartBarrier {
             peer_count: config.get_nodes(Role::Controller).count() - 1,
             is_disk_empty: log_store.get_last_log_id().is_none(),
@@ -170,9 +161,7 @@ impl<S: ReplicatedState> Consensus<S> {
             missing_entry: watch::Sender::default(),
             requested_position: watch::Sender::default(),
             attested_position,
-            pending_history_id: watch::Sender::new(pending_history_id),
-            is_restore_blocked: watch::Sender::new(is_restore_blocked && pending_history_id.is_some()),
-            boot_log: watch::Sender::new(boot_log),
+            pending_restore,
             worker_summary: watch::Sender::default(),
             majority_position: Default::default(),
             verified_term: watch::Sender::default(),
@@ -201,9 +190,9 @@ impl<S: ReplicatedState> Consensus<S> {
     pub fn observe_worker(&self, worker: WorkerId, status: &WorkerStatus) {
         let bound = LogBound { term: status.term, position: status.confirmed.max(status.stored.unwrap_or_default()) };
         let stored_position = status.stored_confirmed.max(status.stored.unwrap_or_default());
-        let other_positions = [status.stored, status.replaced_confirmed].map(Option::unwrap_or_default);
+        let manifest_position = status.stored.unwrap_or_default();
         let directive_position = status.replaced_confirmed.unwrap_or(status.confirmed);
-        let report = WorkerReport { bound, stored_position, directive_position, other_positions };
+        let report = WorkerReport { bound, stored_position, directive_position, manifest_position };
         self.worker_summary.send_modify(|summary| summary.add_worker(status));
         self.restart_barrier.send_modify(|barrier| barrier.workers.extend([(worker, report)]));
     }

@@ -29,15 +29,9 @@ impl Lineage {
         }
     }
 
-    /// Whether the entry at `position` was added. Returns `None` for a term before the first known one.
-    pub(crate) fn has_entry(&self, position: LogPosition) -> Option<bool> {
-        (position.term >= self.0.front()?.term)
-            .then(|| self.0.iter().any(|last| last.term == position.term && position.index <= last.index))
-    }
-
-    /// Returns the first known position, if `position` is of an earlier term, as in a history that a restore has superseded.
-    pub(crate) fn find_start_after(&self, position: LogPosition) -> Option<LogPosition> {
-        self.0.front().copied().filter(|first| position.term < first.term)
+    /// Whether the entry at `position` was added.
+    pub(crate) fn has_entry(&self, position: LogPosition) -> bool {
+        self.0.iter().any(|last| last.term == position.term && position.index <= last.index)
     }
 
     pub(crate) fn to_record(&self) -> Record {
@@ -49,13 +43,6 @@ impl Lineage {
     pub(crate) fn contains(&self, applied: LogPosition, position: LogPosition) -> bool {
         position.term < self.0.front().unwrap_or(&applied).term
             || self.0.iter().chain([&applied]).any(|last| last.term == position.term && position.index <= last.index)
-    }
-}
-
-/// Has the entries of one term, up to `position`.
-impl From<LogPosition> for Lineage {
-    fn from(position: LogPosition) -> Self {
-        Self([position].into())
     }
 }
 

@@ -12,15 +12,15 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Fails while most controllers lack an entry that a node has seen, and this one has no leader to get it from.
-    /// It also fails while a restore needs the operator.
+    /// It also fails while a restore keeps it from having one.
     pub fn check_log(&self) -> ApiResult<()> {
-        if self.is_restore_stalled() {
-            self.check_restore()?;
-        }
+        self.check_restore()?;
         let attester = *self.lost_entry_attester.borrow();
-        match attester.filter(|_| self.get_leadership().leader.is_none()) {
-            Some(attester) => Err(ApiError::unavailable(self.describe_lost_entry(attester))),
-            None => Ok(()),
+        let mut reports = self.list_current_reports().into_iter();
+        let message = reports.find_map(|(number, report)| Some(report.restore?.describe(number.into())));
+        match message.or(attester.map(|attester| self.describe_lost_entry(attester))) {
+            Some(message) if self.get_leadership().leader.is_none() => Err(ApiError::unavailable(message)),
+            _ => Ok(()),
         }
     }
 

@@ -206,7 +206,7 @@ fn create_barrier(
         bound: create_bound(position),
         stored_position: position,
         directive_position: position,
-        other_positions: [position; 2],
+        manifest_position: position,
     };
     let workers = workers.map(|worker| (worker, report)).collect();
     RestartBarrier { peer_count: 2, workers, attester_sets: sets.clone(), ..RestartBarrier::default() }

@@ -1,10 +1,9 @@
 //! Requests from one controller to another.
 
 use super::{
-    Counters, WorkerSet,
+    Counters,
     attester_sets::AttesterSets,
     fragments::MAX_FRAGMENT_BYTES,
-    late_writes::WriteReport,
     restart_barrier::PeerReport,
     samples::SampleDigest,
     shared_ages::RolloutAge,
@@ -54,13 +53,11 @@ pub(crate) enum Request {
     },
     /// Answered by the convergence history, or by an empty list if that has this digest.
     ListSamples(SampleDigest),
-    /// Answered by the [`Counters`] and the [`WorkerSet`] of the state with the whole log applied.
-    SummarizeState,
+    /// Answered by the last write of a client, and the [`Counters`] of the state with the whole log applied.
+    SummarizeLog,
     TransferLeader(TransferLeaderRequest<RaftTypes>),
     /// Answered by the age of each rollout in progress, by request ID.
     ListAges,
-    /// Answered by a [`WriteReport`].
-    ReadWrites,
     /// Answered by `()`, once it is durable that the entry at this position is committed.
     AttestEntry(LogPosition),
 }
@@ -121,12 +118,8 @@ impl PeerClient {
         self.exchange_messages(Request::ReadPosition).await
     }
 
-    pub(crate) async fn fetch_state_summary(&mut self) -> io::Result<(Counters, WorkerSet)> {
-        self.exchange_messages(Request::SummarizeState).await
-    }
-
-    pub(crate) async fn fetch_write_report(mut self) -> io::Result<WriteReport> {
-        self.exchange_messages(Request::ReadWrites).await
+    pub(crate) async fn fetch_log_summary(&mut self) -> io::Result<(LogPosition, Counters)> {
+        self.exchange_messages(Request::SummarizeLog).await
     }
 
     pub(crate) async fn attest_position(mut self, sets: AttesterSets) -> io::Result<()> {

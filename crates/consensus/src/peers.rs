@@ -4,6 +4,7 @@ use super::{
     Consensus,
     database::DiskState,
     network::Request,
+    pending_restore::PendingRestore,
     restart_barrier::{LogBound, PeerReport, REPORT_TIMEOUT},
     snapshot::{IncomingArchive, Snapshot, SnapshotData},
     types::{ReplicatedState, Vote, to_position},
@@ -56,6 +57,7 @@ impl<S: ReplicatedState> Consensus<S> {
             };
             let pid = health.map(|health| health.report.pid);
             let error = is_stalled.then(|| "the disk is stalled: a write to the database has not finished".to_owned());
+            let error = error.or(report.and_then(|report| report.restore).map(|restore| restore.describe(id)));
             NodeStatus { pid, error, is_leader: leader == Some(id), ..NodeStatus::new(config, id, state) }
         };
         config.get_nodes(Role::Controller).map(|node| build_status(node.id)).collect()
@@ -83,11 +85,15 @@ impl<S: ReplicatedState> Consensus<S> {
         loop {
             let mut interval = RECOVERY_POLL_INTERVAL;
             let mut report = client.fetch_report().await.ok();
-            if let Some(report) = &mut report {
-                // That controller has an old copy of a restored disk, and is about to notice.
-                report.pending_history_id.take_if(|id| self.state_machine.list_history_ids().contains(id));
+            // That controller has an old copy of a restored disk, and is about to notice.
+            let has_started =
+                |restore: &mut PendingRestore| self.state_machine.list_history_ids().contains(&restore.history_id);
+            report.as_mut().and_then(|report| report.restore.take_if(has_started));
+            if report.as_ref().and_then(|report| report.restore?.obstacle).is_some() {
+                interval = self.network.config.settings.heartbeat_interval();
+                self.restart_barrier.send_modify(|barrier| _ = barrier.peers.remove(&ControllerId(peer.number)));
+            } else if let Some(report) = &report {
                 report_time = Instant::now();
-                self.record_contact(ControllerId(peer.number), report);
                 if report.is_elected && report.disk_state == DiskState::Stalled {
                     self.database.probe_disk();
                 }
@@ -113,7 +119,7 @@ impl<S: ReplicatedState> Consensus<S> {
 
     pub(crate) fn build_report(&self) -> PeerReport {
         // Read first: once it is `None`, the other fields describe the restored history.
-        let pending_history_id = *self.pending_history_id.borrow();
+        let restore = *self.pending_restore.borrow();
         let vote = self.log_store.get_vote();
         let term = vote.map_or(0, |vote| vote.leader_id.term);
         let position = self.log_store.get_last_log_id().map(to_position);
@@ -121,8 +127,6 @@ impl<S: ReplicatedState> Consensus<S> {
         let intact_peers = self.list_current_reports().into_iter().filter(|(_, peer)| peer.can_lead());
         // A guard in the expression below would live until its end, and a second `borrow` would then deadlock with a writer.
         let attested_position = *self.attested_position.borrow();
-        let boot_id = self.boot_log.borrow().own_ids[0];
-        let is_restore_blocked = *self.is_restore_blocked.borrow();
         let reachable_worker_count = *self.reachable_worker_count.borrow();
         let stopped_workers = self.stopped_workers.borrow().clone();
         PeerReport {
@@ -134,9 +138,7 @@ impl<S: ReplicatedState> Consensus<S> {
             attested_position,
             attester_sets,
             pid: std::process::id(),
-            boot_id,
-            pending_history_id,
-            is_restore_blocked,
+            restore,
             awaits_restore: self.check_restore().is_err(),
             history_ids: self.state_machine.list_history_ids(),
             is_damaged: self.is_damaged(),
@@ -195,10 +197,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 let snapshot = Snapshot { meta, snapshot: SnapshotData::Received { state, archive } };
                 encode_message(&raft?.install_full_snapshot(vote, snapshot).await?)
             }
-            Request::SummarizeState => encode_message(&tokio::task::block_in_place(|| self.summarize_state())?),
-            Request::ReadWrites => {
-                encode_message(&tokio::task::block_in_place(|| self.build_write_report(ControllerId(peer.number)))?)
-            }
+            Request::SummarizeLog => encode_message(&tokio::task::block_in_place(|| self.summarize_log())?),
             Request::TransferLeader(request) => encode_message(&raft?.handle_transfer_leader(request).await?),
             Request::ListAges => encode_message(&self.measure_ages()),
             Request::ListSamples(digest) => encode_message(&self.list_samples_for_peer(&digest)),

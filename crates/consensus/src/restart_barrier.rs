@@ -3,9 +3,9 @@
 //! Raft assumes that a node never forgets a vote or an entry, but a disk may be empty or restored from a backup, and
 //! the controller cannot tell. So after every start it first collects an upper bound on what it may have forgotten.
 
-use super::{attester_sets::AttesterSets, database::DiskState};
+use super::{attester_sets::AttesterSets, database::DiskState, pending_restore::PendingRestore};
 use metaroute_protocol::{ControllerId, HistoryId, LogPosition, STATUS_INTERVAL, WorkerId};
-use metaroute_transport::BootId;
+use metaroute_transport::{BootId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -32,10 +32,7 @@ pub(crate) struct PeerReport {
     pub(crate) attested_position: LogPosition,
     pub(crate) attester_sets: AttesterSets,
     pub(crate) pid: u32,
-    pub(crate) boot_id: BootId,
-    /// The history of a restore that it has yet to complete.
-    pub(crate) pending_history_id: Option<HistoryId>,
-    pub(crate) is_restore_blocked: bool,
+    pub(crate) restore: Option<PendingRestore>,
     /// Whether it knows of a pending restore, and therefore confirms nothing.
     pub(crate) awaits_restore: bool,
     /// The histories that have started or were superseded.
@@ -51,7 +48,7 @@ pub(crate) struct PeerReport {
 
 impl PeerReport {
     pub(crate) fn can_lead(&self) -> bool {
-        !self.is_damaged && self.disk_state != DiskState::Stalled
+        !self.is_damaged && self.restore.is_none() && self.disk_state != DiskState::Stalled
     }
 
     pub(crate) fn has_caught_up(&self, position: LogPosition) -> bool {
@@ -67,14 +64,13 @@ pub(crate) struct WorkerReport {
     pub(crate) stored_position: LogPosition,
     /// The newest position that a leader has sent to this disk. Other workers may relay outdated ones.
     pub(crate) directive_position: LogPosition,
-    /// Other entries that it has seen, which may be of another history than `bound.position`.
-    pub(crate) other_positions: [LogPosition; 2],
+    pub(crate) manifest_position: LogPosition,
 }
 
 impl WorkerReport {
-    /// Lists the entries that the log must contain.
+    /// Lists the entries that the log must contain. They may be of different histories.
     pub(crate) fn list_positions(self) -> impl Iterator<Item = LogPosition> {
-        self.other_positions.into_iter().chain([self.bound.position])
+        [self.manifest_position, self.directive_position, self.bound.position].into_iter()
     }
 }
 
@@ -96,7 +92,7 @@ pub(crate) struct RestartBarrier {
 impl RestartBarrier {
     /// Returns the bound once the reports suffice, `elapsed` after the start.
     pub(crate) fn compute_bound(&self, elapsed: Duration) -> Option<LogBound> {
-        if self.find_restoring_peer().is_some() {
+        if self.find_restore().is_some() {
             return None;
         }
         // Every quorum that this controller was in includes another one.
@@ -108,8 +104,8 @@ impl RestartBarrier {
         })
     }
 
-    pub(crate) fn find_restoring_peer(&self) -> Option<ControllerId> {
-        self.peers.iter().find_map(|(&number, peer)| peer.pending_history_id.and(Some(number)))
+    pub(crate) fn find_restore(&self) -> Option<(NodeId, PendingRestore)> {
+        self.peers.iter().find_map(|(&number, peer)| Some((number.into(), peer.restore?)))
     }
 
     /// Whether a term that no report names may have had a leader: the missing controller, with a forgotten vote, or any
@@ -166,7 +162,7 @@ mod tests {
             bound,
             stored_position: bound.position,
             directive_position: bound.position,
-            other_positions: Default::default(),
+            manifest_position: bound.position,
         }
     }
 

@@ -58,7 +58,7 @@ struct Progress {
     lineage: Lineage,
     /// See [`HistoryStart::history_ids`].
     history_ids: Vec<HistoryId>,
-    /// The last applied command of a client. After a restore, it is at first that of the restored file.
+    /// The last applied command of a client, or the start of a restored history.
     last_write_position: LogPosition,
     /// The records that no snapshot has stored yet.
     recent_records: BTreeMap<String, Bytes>,
@@ -205,6 +205,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         progress.recent_records.extend(records.into_iter().chain(own_records));
         (progress.meta.last_log_id, progress.lineage, progress.history_ids) =
             (Some(log_id), Lineage::default(), history_ids);
+        progress.set_last_write(to_position(log_id));
         self.applied.send_replace(Applied { position: to_position(log_id), state: Arc::new(state) });
     }
 

@@ -29,14 +29,6 @@ impl ReplicatedState for Lengths {
         [WorkerId(1)].into()
     }
 
-    fn get_worker_set(&self) -> WorkerSet {
-        WorkerSet::default()
-    }
-
-    fn add_workers(&mut self, _: BTreeMap<WorkerId, WorkerAddresses>) -> anyhow::Result<()> {
-        Ok(())
-    }
-
     fn get_counters(&self) -> Counters {
         Counters { version: self.len() as u64, ..Counters::default() }
     }

@@ -5,11 +5,7 @@ use bytes::Bytes;
 use metaroute_protocol::{LogPosition, WorkerId};
 use openraft::{EmptyNode, alias::LogIdOf, impls::leader_id_std::LeaderId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    sync::Arc,
-};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 openraft::declare_raft_types!(
     /// Raft knows a controller by its number. Addresses come from `cluster.toml`, so a controller can move.
@@ -39,11 +35,6 @@ pub trait ReplicatedState: Clone + Default + Serialize + DeserializeOwned + Send
         self.list_workers()
     }
 
-    fn get_worker_set(&self) -> WorkerSet;
-
-    /// Adds each of `workers` that has never been a member.
-    fn add_workers(&mut self, workers: BTreeMap<WorkerId, WorkerAddresses>) -> anyhow::Result<()>;
-
     /// Returns the highest version and epoch that are used.
     fn get_counters(&self) -> Counters;
 
@@ -58,20 +49,6 @@ pub trait ReplicatedState: Clone + Default + Serialize + DeserializeOwned + Send
 
     /// Whether a leader appends `later` only after it has applied `earlier`, which precedes it in the log.
     fn proves_commit(later: &Self::Command, earlier: &Self::Command) -> bool;
-}
-
-/// The members of the manifest at `position`. The newest set is the greatest.
-#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct WorkerSet {
-    pub position: Option<LogPosition>,
-    pub workers: BTreeMap<WorkerId, WorkerAddresses>,
-}
-
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct WorkerAddresses {
-    pub address: String,
-    /// Empty if it is unknown.
-    pub api_address: String,
 }
 
 /// The state after the entry at `position`.

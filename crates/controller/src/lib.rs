@@ -9,7 +9,5 @@ mod process;
 mod resolution;
 pub mod state;
 
-pub use metaroute_consensus::{BackupOrigin, verify_backup};
-pub use process::{
-    RestoreOptions, RestoreSummary, StagedRestore, find_lost_version, is_backup_file, retire_database, run,
-};
+pub use metaroute_consensus::{Counters, verify_backup};
+pub use process::{RestoreOptions, find_lost_version, is_backup_file, restore_backup, run};

@@ -26,6 +26,8 @@ const ARCHIVE_DIRECTORY: &str = "crates/metaroute/tests/stored_data";
 const BACKUP_DIRECTORY: &str = "crates/metaroute/tests/stored_backups";
 /// The result of [`read_state`] on the cluster that wrote the archive, with its verdicts.
 const EXPECTED_FILE: &str = "expected.json";
+/// This file shows that the cluster was restored, so that its version numbers have a gap.
+const RESTORED_MARKER: &str = "restored";
 /// Workers dial each other at stored addresses. A single worker dials none, so the cluster can use any free ports.
 const WORKER_COUNT: u32 = 1;
 
@@ -47,35 +49,24 @@ fn the_database_of_each_release_is_restored_on_its_own_cluster_only() {
 }
 
 #[test]
-fn a_copied_legacy_database_is_restored_only_with_evidence_of_its_cluster() {
-    let get_archive = |release| get_repository_path(&format!("{ARCHIVE_DIRECTORY}/{release}.tar.gz"));
-    for are_disks_lost in [false, true] {
-        check_archive(&get_archive("0.5.0"), |cluster| {
-            let mut path = cluster.directory.path().join("copy.redb");
-            fs::copy(cluster.get_database_path("controller-2"), &path).unwrap();
-            let assert_refusal = |cluster: &TestCluster| {
-                fixture::assert_contains(
-                    cluster.run_lifecycle("restore", &[&path]).assert_status(2).stderr,
-                    "names no cluster",
-                );
-            };
-            assert_refusal(&unpack_archive(&get_archive("0.4.0")));
-            if are_disks_lost {
-                fs::remove_dir_all(cluster.directory.path().join("nodes")).unwrap();
-                assert_refusal(cluster);
-                let new_path = cluster.get_database_path("controller-1").with_file_name("copy.redb");
-                fs::rename(std::mem::replace(&mut path, new_path), &path).unwrap();
-            }
-            restore_file(cluster, &path);
-        });
-    }
+fn a_copied_legacy_database_is_restored_only_from_a_data_directory() {
+    check_archive(&get_repository_path(&format!("{ARCHIVE_DIRECTORY}/0.5.0.tar.gz")), |cluster| {
+        let path = cluster.directory.path().join("copy.redb");
+        fs::copy(cluster.get_database_path("controller-2"), &path).unwrap();
+        fs::remove_dir_all(cluster.directory.path().join("nodes")).unwrap();
+        let refusal = cluster.run_lifecycle("restore", &[&path]);
+        fixture::assert_contains(refusal.assert_status(2).stderr, "names no cluster");
+        let new_path = cluster.get_database_path("controller-1").with_file_name("copy.redb");
+        fs::rename(path, &new_path).unwrap();
+        restore_file(cluster, &new_path);
+    });
 }
 
 /// 0.5.0 wrote the archive. It was stopped while version 2 was `committed` and waited for a paused worker.
 #[test]
-fn a_committed_rollout_of_a_legacy_database_needs_a_second_database_or_the_operator() {
+fn a_committed_rollout_of_a_legacy_database_needs_the_operator() {
     const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
-    let cases = [(false, None, Some(2)), (true, None, None), (true, Some(2), Some(2)), (true, Some(1), Some(1))];
+    let cases = [(false, None, None), (true, None, None), (true, Some(2), Some(2)), (true, Some(1), Some(1))];
     for source in CONTROLLERS {
         for (is_only_database, committed_version, expected) in cases {
             let cluster = unpack_archive(&get_repository_path(&format!("{BACKUP_DIRECTORY}/0.5.0-committed.tar.gz")));
@@ -112,7 +103,6 @@ fn a_copy_in_the_directory_of_another_controller_is_no_second_database() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_copy_that_another_controller_has_opened_is_no_second_database() {
     let cluster = unpack_archive(&get_repository_path(&format!("{BACKUP_DIRECTORY}/0.5.0-committed.tar.gz")));
     let [copy_path, path] = ["controller-1", "controller-2"].map(|id| cluster.get_database_path(id));
@@ -123,7 +113,6 @@ fn a_copy_that_another_controller_has_opened_is_no_second_database() {
     fixture::wait_until(|| std::net::TcpStream::connect(config.nodes[0].address.as_str()).is_ok());
     drop(process);
     let output = cluster.run_lifecycle("restore", &[&path]);
-    assert_ne!(output.status, 0, "known issue: a database does not name its controller");
     fixture::assert_contains(output.assert_status(2).stderr, "whether version 2 was committed");
 }
 
@@ -184,6 +173,7 @@ fn assert_full_disk_is_not_reported_as_damage(cluster: &TestCluster, path: &Path
 /// Restores `path`, starts the cluster and confirms all tokens.
 fn restore_file(cluster: &TestCluster, path: &Path) {
     let report = cluster.run_lifecycle("restore", &[&path, &"--json"]).assert_status(0).parse_json();
+    cluster.write_file(RESTORED_MARKER, "");
     cluster.run_lifecycle("up", &[]).assert_status(0);
     for name in report["tokens"].as_array().unwrap() {
         cluster.run_json(0, &[&"token", &"confirm", &name.as_str().unwrap()]);
@@ -214,7 +204,9 @@ fn check_archive(path: &Path, prepare: impl Fn(&TestCluster)) {
     repeat_rollout(&cluster, &versions[1]);
     let first_verdict = &versions[2]["verdict"];
     let rollback = cluster.run_json(0, &[&"rollback", &"1"]);
-    assert_eq!((&rollback["state"], &rollback["version"]), (&json!("deployed"), &json!(4)));
+    let is_restored = cluster.directory.path().join(RESTORED_MARKER).exists();
+    let version = rollback["version"].as_u64().unwrap();
+    assert!(rollback["state"] == "deployed" && if is_restored { version > 4 } else { version == 4 }, "{rollback}");
     let reset = cluster.run_json(0, &[&"inject", &"--reset"]);
     assert_eq!(summarize_phase(&reset["phases"][0]), summarize_phase(&first_verdict["phases"][0]));
 }

@@ -60,11 +60,6 @@ pub enum WorkerMessage {
     Stopped {
         boot_id: u64,
     },
-    /// The members in the stored roster. `position` is that of the stored manifest.
-    Members {
-        position: Option<LogPosition>,
-        addresses: BTreeMap<WorkerId, String>,
-    },
 }
 
 /// What a controller sends to a worker.
@@ -80,8 +75,6 @@ pub enum ControllerMessage {
         id: ReadId,
         request: ReadRequest,
     },
-    /// Sent by a controller with a pending restore, and answered by [`WorkerMessage::Members`].
-    ListMembers,
 }
 
 impl WorkerMessage {

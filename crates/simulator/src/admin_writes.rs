@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metaroute_api::ErrorKind;
 use metaroute_controller::leader::{AdminAction, Request, Write};
-use metaroute_controller::state::{Change, Command};
+use metaroute_controller::state::{Change, Command, RESTORED_TOKENS_KEY};
 use metaroute_protocol::{Right, TokenRequest};
 use rand::Rng;
 
@@ -16,6 +16,8 @@ use crate::controllers::Cluster;
 pub(crate) struct AdminHistory {
     counts: BTreeMap<String, EffectCounts>,
     confirmed_writes: Vec<Write>,
+    /// The names of the tokens that a restore has suspended.
+    pub(crate) suspended_tokens: Vec<String>,
 }
 
 #[derive(Debug, Default)]
@@ -30,12 +32,16 @@ impl AdminHistory {
     pub(crate) fn record_command(&mut self, command: &Command) {
         for change in &command.changes {
             let effect = match change {
-                Change::SetAssertions(text) => text,
-                Change::CreateToken { sha256, .. } => sha256,
-                Change::RevokeToken { name } => name,
+                Change::SetAssertions(text) => text.clone(),
+                Change::CreateToken { sha256, .. } => sha256.clone(),
+                Change::RevokeToken { name } => name.clone(),
+                Change::ArchiveRecord { key, value } if key == RESTORED_TOKENS_KEY => {
+                    let is_revoked = |name: &mut String| !String::from_utf8_lossy(value).contains(&*name);
+                    self.suspended_tokens.extract_if(.., is_revoked).next().expect("the record lacks a suspended token")
+                }
                 _ => continue,
             };
-            let counts = self.counts.entry(effect.clone()).or_default();
+            let counts = self.counts.entry(effect).or_default();
             counts.applied += 1;
             assert!(counts.applied <= counts.requested, "P6: a retry applied {change:?} again");
         }

@@ -8,10 +8,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use metaroute_api::{ApiError, ApiResult, ErrorKind};
+use metaroute_controller::Counters;
 use metaroute_controller::leader::{
     Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response, Write,
 };
-use metaroute_controller::state::{Change, Command, Rollout, State};
+use metaroute_controller::state::{Change, Command, RESTORED_TOKENS_KEY, Rollout, State};
 use metaroute_protocol::{
     Bytes, Configuration, ControllerId, ControllerMessage, JobRequest, LogPosition, Roster, Timestamp, WorkerId,
     WorkerMessage,
@@ -47,6 +48,9 @@ impl Environment for Archive {
     }
 }
 
+/// The state and the archive at one position of the log.
+pub(crate) struct Backup(Arc<State>, BTreeMap<String, Bytes>);
+
 type ResponseHandler = Box<dyn FnOnce(&mut Cluster, ApiResult<Response>)>;
 
 /// A client that repeats its request to each new leader.
@@ -70,6 +74,7 @@ pub(crate) struct Controllers {
     initial_standby_count: u32,
     position: LogPosition,
     pub(crate) term: u64,
+    election_count: u64,
     archive: Archive,
     /// When each rollout entered the log, by request ID.
     pub(crate) submission_times: BTreeMap<String, Duration>,
@@ -148,13 +153,38 @@ impl Cluster {
             return;
         }
         self.leader.position = LogPosition { term, index: self.leader.position.index + 1 };
+        self.leader.election_count += 1;
         let config = Arc::new(self.leader.create_config());
         let environment = Arc::new(self.leader.archive.clone());
-        let options = LeaderOptions { config, term, first_number: term << 32, environment };
+        let options = LeaderOptions { config, term, first_number: self.leader.election_count << 32, environment };
         let leader = Leader::new(self.now, options, self.leader.position, self.leader.state.clone());
         self.leader.leaders.insert(controller, (term, leader));
         self.drive_leader(term, None);
         self.leader.clients.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.send_request(id));
+    }
+
+    pub(crate) fn create_backup(&self) -> Backup {
+        Backup(self.leader.state.clone(), self.leader.archive.records.lock().unwrap().clone())
+    }
+
+    /// Replaces all controllers with a new history that starts from `backup`, and knows no number of the discarded one.
+    pub(crate) fn restore_backup(&mut self, Backup(state, records): &Backup) {
+        self.leader.leaders.clear();
+        self.leader.clients.clear();
+        let (mut state, mut records) = (State::clone(state), records.clone());
+        let (summary, new_records) =
+            state.prepare_restore(records.get(RESTORED_TOKENS_KEY).map(AsRef::as_ref)).unwrap();
+        records.extend(new_records);
+        self.leader.admin_history.suspended_tokens = summary.tokens;
+        let known = Counters { version: state.last_version, epoch: state.epoch, ..Counters::default() };
+        let time = Timestamp::UNIX_EPOCH + self.now;
+        // The random gap between terms would differ between two runs with one seed.
+        let term = time.as_nanosecond() as u64;
+        let counters = Counters { term, index: term, ..known.plan_successor(time) };
+        state.start_history(counters);
+        *self.leader.archive.records.lock().unwrap() = records;
+        (self.leader.state, self.leader.position, self.leader.term) = (state.into(), counters.get_position(), term + 1);
+        self.elect_leader();
     }
 
     pub(crate) fn start_client(

@@ -128,6 +128,8 @@ impl Cluster {
         let required = state.fleet.hosts.values().map(|host| host.worker).filter(|id| !state.workers[id].is_stopped);
         if version != previous.get_committed_version() {
             assert!(version > previous.get_committed_version(), "P6: version {version} is out of order");
+            let newest = self.leader.history.committed.keys().last();
+            assert!(Some(&version) > newest, "version {version} is not above the discarded {newest:?}");
             self.leader.history.committed.insert(version, sources);
             self.leader.history.edits.record_version(&state);
             for id in required.clone() {

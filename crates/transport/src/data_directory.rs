@@ -65,9 +65,9 @@ pub fn find_running_pid(path: &Path) -> Option<u32> {
     is_locked.then(|| read_owner(&file))?.map(|owner| owner.pid)
 }
 
-/// Returns the cluster ID and the ID of the node that last used the data directory `path`.
-pub fn find_owner(path: &Path) -> Option<(String, NodeId)> {
-    read_owner(&File::open(path.join(LOCK_FILE)).ok()?).map(|owner| (owner.cluster_id, owner.id))
+/// Returns the cluster ID of the node that last used the data directory `path`.
+pub fn find_owner(path: &Path) -> Option<String> {
+    read_owner(&File::open(path.join(LOCK_FILE)).ok()?).map(|owner| owner.cluster_id)
 }
 
 /// Returns true if process `boot_id` of the node whose data directory is `path` has ended. Returns false without that

@@ -1,8 +1,7 @@
-//! Restores on one controller, while the others keep their disks.
+//! Restores on one controller or on all.
 
 use super::*;
-use crate::{checksums::TableWriter, database::LOG, types::Entry};
-use metaroute_protocol::ControllerId;
+use crate::{checksums::TableWriter, database::LOG, pending_restore::Obstacle, types::Entry};
 
 impl Controllers {
     fn load_history(&self, number: u32) -> StoredHistory<Lengths> {
@@ -36,14 +35,19 @@ impl Controllers {
         self.nodes[&wait_for(|| self.find_leader()).0].1.watch_state().borrow().position
     }
 
-    /// Confirms a write without controller 1, then kills and restarts the other two.
-    fn confirm_write_and_restart(&mut self) {
-        let stored_confirmed = self.commit_command(3);
+    /// Confirms a write without controller 1.
+    fn confirm_write(&self, length: usize) {
+        let stored_confirmed = self.commit_command(length);
         wait_for(|| {
             let (runtime, node) = &self.nodes[&self.find_leader()?.0];
             node.observe_worker(WorkerId(1), &WorkerStatus { stored_confirmed, ..WorkerStatus::default() });
             runtime.block_on(node.wait_for_attesters(stored_confirmed)).ok()
         });
+    }
+
+    /// Confirms a write without controller 1, then kills and restarts the other two.
+    fn confirm_write_and_restart(&mut self) {
+        self.confirm_write(3);
         (2..=3).for_each(|number| self.kill_node(number));
         (2..=3).for_each(|number| self.start_node(number));
     }
@@ -61,6 +65,15 @@ impl Controllers {
         self.kill_node(number);
     }
 
+    fn restore_own_database(&mut self, number: u32) {
+        let mut history = self.load_history(number);
+        let superseded = history.summarize_history().unwrap();
+        history.apply_log(&[]).unwrap();
+        let state = history.get_state();
+        history.store_state(state, Vec::new(), superseded).unwrap();
+        self.kill_node(number);
+    }
+
     /// Restores `backup` on controller 1, and returns a copy of the resulting disk.
     fn copy_restored_disk(&mut self, backup: &[u8]) -> Vec<u8> {
         self.restore_backup(1, backup, 0);
@@ -73,12 +86,23 @@ impl Controllers {
         self.start_node(number);
     }
 
-    /// Starts all controllers, and returns whether the restore on controller 1 is blocked or takes effect.
+    /// Starts all controllers, and lets an empty worker report to them.
+    fn start_all_nodes(&mut self) {
+        for number in 1..=3 {
+            self.start_node(number);
+            self.nodes[&number].1.observe_worker(WorkerId(1), &WorkerStatus::default());
+        }
+    }
+
+    /// Waits until the restore on controller 1 has an obstacle or takes effect.
+    fn wait_for_obstacle(&self) -> Option<Obstacle> {
+        wait_for(|| self.nodes[&1].1.pending_restore.borrow().map_or(Some(None), |restore| restore.obstacle.map(Some)))
+    }
+
+    /// Starts all controllers, and returns whether another's write keeps the restore on controller 1 from taking effect.
     fn is_restore_blocked(&mut self) -> bool {
-        (1..=3).for_each(|number| self.start_node(number));
-        let (_, node) = &self.nodes[&1];
-        wait_for(|| (*node.is_restore_blocked.borrow() || node.pending_history_id.borrow().is_none()).then_some(()));
-        *node.is_restore_blocked.borrow()
+        self.start_all_nodes();
+        self.wait_for_obstacle().inspect(|obstacle| assert!(matches!(obstacle, Obstacle::UnknownWrite(_)))).is_some()
     }
 
     /// Asserts that the state `expected` survives the return of `restored_disk` to controller 1.
@@ -93,20 +117,12 @@ impl Controllers {
     }
 }
 
-/// Applies the log of `history`, without the commands whose commit `evidence` does not prove.
-fn apply_proven_log(history: &mut StoredHistory<Lengths>, evidence: &[CommitEvidence]) {
-    let positions = history.list_commands_needing_proof().unwrap().into_iter().map(|(position, _)| position);
-    history
-        .apply_log(&Vec::from_iter(positions.filter(|&position| decide_commit(position, evidence) != Some(true))))
-        .unwrap();
-}
-
 #[test]
 fn restore_supersedes_an_earlier_one_whose_clock_was_ahead() {
     let (mut controllers, backup) = Controllers::create_with_backup();
     for (number, min_term) in [(1, 1 << 63), (2, 0)] {
         controllers.restore_backup(number, &backup, min_term);
-        (1..=3).for_each(|number| controllers.start_node(number));
+        controllers.start_all_nodes();
         controllers.commit_command(10 + number as usize);
         controllers.wait_for_state(&[1, 10 + number as usize]);
         (1..=3).for_each(|number| controllers.kill_node(number));
@@ -119,6 +135,7 @@ fn restore_takes_effect_although_its_controller_crashes_after_the_first_contact(
     controllers.restore_backup(1, &backup, 0);
     let old_position = controllers.start_without_first();
     controllers.start_node(1);
+    controllers.nodes[&1].1.observe_worker(WorkerId(1), &WorkerStatus::default());
     for number in [2, 3] {
         wait_for(|| (*controllers.nodes[&number].1.attested_position.borrow() > old_position).then_some(()));
     }
@@ -127,6 +144,7 @@ fn restore_takes_effect_although_its_controller_crashes_after_the_first_contact(
     std::thread::sleep(3 * controllers.config.settings.election_timeout());
     assert_eq!(controllers.find_leader(), None);
     controllers.start_node(1);
+    controllers.nodes[&1].1.observe_worker(WorkerId(1), &WorkerStatus::default());
     controllers.commit_command(4);
     controllers.wait_for_state(&[1, 4]);
 }
@@ -180,8 +198,8 @@ fn last_entry_is_restored_only_with_proof_of_its_commit() {
         controllers.kill_node(1);
         let mut history = controllers.load_history(1);
         assert_eq!(history.summarize_history().unwrap().counters.version as usize, 1 + appended_lengths.len());
-        let evidence = history.collect_evidence(Some(ControllerId(1))).unwrap();
-        apply_proven_log(&mut history, &[evidence]);
+        let unproven = history.list_unproven_commands().unwrap();
+        history.apply_log(&Vec::from_iter(unproven.into_iter().map(|(position, _)| position))).unwrap();
         assert_eq!(history.get_state(), [&[UNPROVEN_LENGTH], expected].concat());
         drop(history);
         controllers.kill_node(1);
@@ -189,33 +207,54 @@ fn last_entry_is_restored_only_with_proof_of_its_commit() {
 }
 
 #[test]
-fn restore_discards_a_later_write_only_if_it_is_repeated() {
+fn restore_discards_a_later_write_only_once_all_controllers_have_it() {
     let (mut controllers, backup) = Controllers::create_with_backup();
-    for (length, is_repeated, expected) in [(3, false, &[1, 2, 3][..]), (4, true, &[1])] {
-        controllers.restore_backup(1, &backup, 0);
-        controllers.start_without_first();
-        controllers.commit_command(length);
-        if is_repeated {
-            (2..=3).for_each(|number| controllers.kill_node(number));
-            controllers.start_without_first();
-        }
-        controllers.start_node(1);
-        for (_, node) in controllers.nodes.values() {
-            wait_for(|| {
-                node.check_log().err().filter(|error| error.to_string().contains("may have confirmed writes since"))
-            });
-        }
+    controllers.restore_backup(1, &backup, 0);
+    controllers.start_without_first();
+    controllers.commit_command(3);
+    controllers.start_node(1);
+    wait_for(|| {
+        controllers.nodes[&1].1.check_log().err().filter(|error| error.to_string().contains("has a write that"))
+    });
+    // The other two continue.
+    controllers.confirm_write(4);
+    for (number, expected) in [(1, true), (2, true), (3, false)] {
         (1..=3).for_each(|number| controllers.kill_node(number));
-        if is_repeated {
-            controllers.restore_backup(1, &backup, 0);
-        } else {
-            fs::remove_file(controllers.get_database_path(1)).unwrap();
+        if number == 2 {
+            // Otherwise its database shows that the writes preceded the restore.
+            fs::remove_file(controllers.get_database_path(number)).unwrap();
         }
-        (1..=3).for_each(|number| controllers.start_node(number));
-        wait_for(|| controllers.find_leader());
-        controllers.wait_for_state(expected);
-        (1..=3).for_each(|number| controllers.kill_node(number));
+        controllers.restore_backup(number, &backup, 0);
+        assert_eq!(controllers.is_restore_blocked(), expected, "{number} controllers are restored");
     }
+    controllers.wait_for_state(&[1]);
+}
+
+#[test]
+fn different_restores_take_no_effect() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    (1..=2).for_each(|number| controllers.restore_backup(number, &backup, 0));
+    controllers.restore_own_database(3);
+    controllers.start_all_nodes();
+    assert_eq!(controllers.wait_for_obstacle(), Some(Obstacle::OtherRestore(NodeId::controller(3))));
+    wait_for(|| controllers.nodes[&3].1.pending_restore.borrow().unwrap().obstacle);
+}
+
+#[test]
+fn restore_on_one_controller_waits_for_the_workers_and_keeps_their_later_version() {
+    let (mut controllers, backup) = Controllers::create_with_backup();
+    let restored_disk = controllers.copy_restored_disk(&backup);
+    controllers.start_without_first();
+    let stored = Some(controllers.commit_command(3));
+    for number in 1..=3 {
+        controllers.kill_node(number);
+        fs::write(controllers.get_database_path(number), if number == 1 { &restored_disk[..] } else { &[] }).unwrap();
+    }
+    (1..=3).for_each(|number| controllers.start_node(number));
+    assert_eq!(controllers.wait_for_obstacle(), Some(Obstacle::MissingWorkers));
+    controllers.nodes[&1].1.observe_worker(WorkerId(1), &WorkerStatus { stored, ..WorkerStatus::default() });
+    wait_for(|| (controllers.wait_for_obstacle().unwrap() == Obstacle::UnknownWrite(NodeId::worker(1))).then_some(()));
+    wait_for(|| controllers.nodes[&2].1.check_log().err().filter(|error| error.to_string().contains("worker-1 has")));
 }
 
 #[test]
@@ -228,14 +267,14 @@ fn write_blocks_a_restore_whose_controller_crashed_before_it_took_effect() {
         let (runtime, node) = (Runtime::new().unwrap(), Arc::new(controllers.open_node(1).unwrap()));
         serve_peers(&runtime, node);
         for (_, peer) in controllers.nodes.values() {
-            wait_for(|| peer.list_current_reports().get(&ControllerId(1))?.pending_history_id);
+            wait_for(|| peer.list_current_reports().get(&ControllerId(1))?.restore);
         }
     }
     controllers.kill_node(1);
     controllers.nodes.values().for_each(|(_, node)| wait_for(|| node.check_restore().ok()));
     controllers.confirm_write_and_restart();
     controllers.start_node(1);
-    wait_for(|| controllers.nodes[&1].1.is_restore_blocked.borrow().then_some(()));
+    assert!(matches!(controllers.wait_for_obstacle(), Some(Obstacle::UnknownWrite(_))));
 }
 
 #[test]
@@ -249,20 +288,7 @@ fn write_blocks_a_restore_although_no_request_to_its_controller_has_timed_out() 
     controllers.confirm_write_and_restart();
     drop(silent_listener);
     controllers.start_node(1);
-    wait_for(|| controllers.nodes[&1].1.is_restore_blocked.borrow().then_some(()));
-}
-
-#[test]
-fn last_entry_counts_as_acknowledged_only_in_its_own_term() {
-    let (mut controllers, _) = Controllers::create_with_backup();
-    let term = controllers.open_node(1).unwrap().log_store.get_last_log_id().unwrap().leader_id.term;
-    for (vote, expected) in [(Vote::new_committed(term, 2), true), (Vote::new_committed(term + 1, 2), false)] {
-        controllers.kill_node(1);
-        Runtime::new().unwrap().block_on(controllers.open_node(1).unwrap().log_store.save_vote(&vote)).unwrap();
-        controllers.kill_node(1);
-        let evidence = controllers.load_history(1).collect_evidence(Some(ControllerId(1))).unwrap();
-        assert_eq!(evidence.acknowledgment.is_some(), expected, "vote is {vote:?}");
-    }
+    assert!(matches!(controllers.wait_for_obstacle(), Some(Obstacle::UnknownWrite(_))));
 }
 
 #[test]
@@ -280,46 +306,8 @@ fn write_that_the_backup_has_does_not_block_its_restore() {
         }
         (2..=3).for_each(|number| controllers.kill_node(number));
         controllers.restore_backup(1, &fs::read(file).unwrap(), 0);
-        (1..=3).for_each(|number| controllers.start_node(number));
-        let is_blocked = || *controllers.nodes[&1].1.is_restore_blocked.borrow();
-        wait_for(|| (is_blocked() || controllers.nodes[&1].1.get_history_id().is_some()).then_some(()));
-        assert_eq!(is_blocked(), has_later_write);
+        assert_eq!(controllers.is_restore_blocked(), has_later_write);
     }
-}
-
-#[test]
-fn committed_entry_of_a_legacy_leader_is_restored_if_the_other_controllers_have_it() {
-    let mut controllers = Controllers::start();
-    let position = controllers.commit_command(UNPROVEN_LENGTH);
-    controllers.wait_for_state(&[UNPROVEN_LENGTH]);
-    let (leader, _) = wait_for(|| controllers.find_leader());
-    (1..=3).for_each(|number| controllers.kill_node(number));
-    let remove_proofs = |transaction: &redb::WriteTransaction| {
-        let mut values = TableWriter::open(transaction, database::VALUES)?;
-        [state_machine::COMMITTED_KEY, attesters::ATTESTED_KEY].into_iter().try_for_each(|key| values.remove_row(key))
-    };
-    let evidence = [1, 2, 3].map(|number| {
-        let mut node = controllers.open_node(number).unwrap();
-        node.database.submit_edit(remove_proofs, drop).unwrap();
-        // An election may have started while the controllers were killed.
-        let vote = Vote::new_committed(node.log_store.get_last_log_id().unwrap().leader_id.term, leader.into());
-        Runtime::new().unwrap().block_on(node.log_store.save_vote(&vote)).unwrap();
-        drop(node);
-        controllers.kill_node(number);
-        let evidence = controllers.load_history(number).collect_evidence(Some(ControllerId(number))).unwrap();
-        assert_eq!(decide_commit(position, std::slice::from_ref(&evidence)), None, "controller {number} is no quorum");
-        controllers.kill_node(number);
-        evidence
-    });
-
-    let mut history = controllers.load_history(leader);
-    apply_proven_log(&mut history, &evidence);
-    let (state, superseded) = (history.get_state(), history.summarize_history().unwrap());
-    history.store_state(state, Vec::new(), superseded).unwrap();
-    controllers.kill_node(leader);
-    (1..=3).for_each(|number| controllers.start_node(number));
-    wait_for(|| controllers.find_leader());
-    controllers.wait_for_state(&[UNPROVEN_LENGTH]);
 }
 
 #[test]
@@ -341,7 +329,7 @@ fn old_disk_with_a_restore_that_was_abandoned_before_any_write_discards_none() {
         let next_disk = if is_database_reinstated { fs::read(&path).unwrap() } else { Vec::new() };
         let restored_disk = controllers.copy_restored_disk(&backup);
         fs::write(path, next_disk).unwrap();
-        (1..=3).for_each(|number| controllers.start_node(number));
+        controllers.start_all_nodes();
         controllers.commit_command(3);
         controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2, 3]);
     }
@@ -354,11 +342,7 @@ fn disk_that_was_copied_before_its_restore_was_blocked_discards_no_write() {
     controllers.start_without_first();
     controllers.commit_command(3);
     controllers.start_node(1);
-    for number in [2, 3] {
-        wait_for(|| {
-            controllers.nodes[&number].1.list_current_reports().get(&ControllerId(1))?.is_restore_blocked.then_some(())
-        });
-    }
+    assert!(controllers.wait_for_obstacle().is_some());
     controllers.start_with_empty_disk(1);
     controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2, 3]);
 }
@@ -389,53 +373,31 @@ fn old_disk_with_an_abandoned_restore_does_not_undo_a_later_restore() {
     let (mut controllers, backup) = Controllers::create_with_backup();
     let restored_disk = controllers.copy_restored_disk(&backup);
     fs::remove_file(controllers.get_database_path(1)).unwrap();
-    let mut history = controllers.load_history(2);
-    let superseded = history.summarize_history().unwrap();
-    history.apply_log(&[]).unwrap();
-    let state = history.get_state();
-    history.store_state(state, Vec::new(), superseded).unwrap();
-    controllers.kill_node(2);
-    (1..=3).for_each(|number| controllers.start_node(number));
+    controllers.restore_own_database(2);
+    controllers.start_all_nodes();
     controllers.assert_old_disk_discards_nothing(&restored_disk, &[1, 2]);
 }
 
-/// The disks are the same as in `writes_between_the_stops_of_the_controllers_do_not_block_a_restore`.
 #[test]
-#[should_panic(expected = "known issue")]
 fn restore_beside_running_controllers_discards_no_later_write() {
     let (mut controllers, backup) = Controllers::create_with_backup();
-    (1..=3).for_each(|number| controllers.start_node(number));
+    controllers.start_all_nodes();
     controllers.wait_for_state(&[1, 2]);
     controllers.kill_node(1);
     controllers.restore_backup(1, &backup, 0);
     controllers.commit_command(3);
     (2..=3).for_each(|number| controllers.kill_node(number));
-    assert!(controllers.is_restore_blocked(), "known issue: the write counts as preceding the restore");
+    assert!(controllers.is_restore_blocked());
 }
 
 #[test]
-fn writes_between_the_stops_of_the_controllers_do_not_block_a_restore() {
-    let (mut controllers, backup) = Controllers::create_with_backup();
-    (1..=3).for_each(|number| controllers.start_node(number));
-    controllers.wait_for_state(&[1, 2]);
-    controllers.kill_node(1);
-    controllers.commit_command(3);
-    (2..=3).for_each(|number| controllers.kill_node(number));
-    (0..2).for_each(|_| controllers.restore_backup(1, &backup, 0));
-    controllers.start_without_first();
-    (2..=3).for_each(|number| controllers.kill_node(number));
-    assert!(!controllers.is_restore_blocked());
-    controllers.wait_for_state(&[1]);
-}
-
-#[test]
-fn restore_on_an_empty_disk_discards_the_writes_of_other_disks_only_if_it_is_repeated() {
+fn restore_on_an_empty_disk_discards_the_writes_of_other_disks_only_if_all_have_it() {
     let (mut controllers, backup) = Controllers::create_with_backup();
     fs::remove_file(controllers.get_database_path(1)).unwrap();
     controllers.restore_backup(1, &backup, 0);
     assert!(controllers.is_restore_blocked(), "the disk may be that of an abandoned restore");
     (1..=3).for_each(|number| controllers.kill_node(number));
-    controllers.restore_backup(1, &backup, 0);
+    (2..=3).for_each(|number| controllers.restore_backup(number, &backup, 0));
     assert!(!controllers.is_restore_blocked());
     controllers.wait_for_state(&[1]);
 }
@@ -459,7 +421,7 @@ fn write_that_the_replaced_database_had_does_not_block_a_repeated_restore() {
         history.store_state(state, Vec::new(), superseded).unwrap();
         controllers.kill_node(1);
     }
-    (1..=3).for_each(|number| controllers.start_node(number));
+    controllers.start_all_nodes();
     wait_for(|| controllers.find_leader());
     controllers.wait_for_state(&[1]);
 }

@@ -33,7 +33,7 @@ pub struct StoredVersion {
 }
 
 /// The fields of a [`StoredVersion`] that distinguish it from a version of another history with the same number.
-#[derive(Clone, Serialize, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Deserialize, PartialEq)]
 pub(crate) struct VersionIdentity {
     pub(crate) version: u64,
     time: Timestamp,

@@ -85,7 +85,7 @@ impl Leader {
                     NodeState::Unreachable if !self.has_all_worker_statuses() => Ok(WriteAction::Wait),
                     NodeState::Unreachable => {
                         let change = Change::SetWorkerProcess { id, boot_id: record.boot_id, is_stopped: true };
-                        Ok(WriteAction::Append(self.plan_exclusion(id, change)))
+                        Ok(WriteAction::Append(vec![change]))
                     }
                     state => {
                         Err(ApiError::bad_input(format!("{node} is {state}: only an unreachable worker can be marked")))
@@ -93,15 +93,6 @@ impl Leader {
                 }
             }
         }
-    }
-
-    /// Completes `change`, after which rollouts do not wait for member `id`. If its disk may have versions that a restore
-    /// discarded, the numbers continue from the Unix time in seconds, which grows faster than they do.
-    pub(super) fn plan_exclusion(&self, id: WorkerId, change: Change) -> Vec<Change> {
-        let skip = self.state.workers[&id].has_unknown_versions().then(|| Change::SkipVersions {
-            last_version: self.options.environment.get_timestamp().as_second().try_into().unwrap_or_default(),
-        });
-        skip.into_iter().chain([change]).collect()
     }
 
     /// Waits until the worker is up, so that its routers are never down, and has stored the newest version, because
@@ -163,7 +154,7 @@ impl Leader {
     /// Moves the shard of worker `id` to a standby, or else its routers to the other shards. They move only to running
     /// workers, if there are any.
     fn plan_eviction(&self, id: WorkerId) -> Vec<Change> {
-        let (mut changes, hosts) = (self.plan_exclusion(id, Change::EvictWorker(id)), &self.state.fleet.hosts);
+        let (mut changes, hosts) = (vec![Change::EvictWorker(id)], &self.state.fleet.hosts);
         let Some((intent, shard)) = self.intent.as_ref().zip(self.state.fleet.find_shard(id)) else { return changes };
         let shards = BTreeSet::from_iter(intent.placement.members.keys().copied().filter(|&other| other != shard));
         let other_worker =

@@ -299,7 +299,6 @@ impl Leader {
             }
             WorkerMessage::ReadResult { id, result } => self.handle_read_result(id, result),
             WorkerMessage::Stopped { boot_id } => self.registry.handle_stop(&self.state, worker, boot_id),
-            WorkerMessage::Members { .. } => {}
         }
     }
 

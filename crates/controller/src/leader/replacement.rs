@@ -269,9 +269,7 @@ impl Leader {
             successor: NodeId::from(successor.worker),
             fault,
         };
-        let mut changes = self.plan_exclusion(host.worker, Change::SetHost { shard, host: Some(successor) });
-        changes.push(Change::RecordReplacement(replacement));
-        Some(changes)
+        Some(vec![Change::SetHost { shard, host: Some(successor) }, Change::RecordReplacement(replacement)])
     }
 
     pub(super) fn describe_fleet(&self) -> FleetStatus {

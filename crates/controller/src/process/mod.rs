@@ -11,6 +11,7 @@ mod jobs;
 mod metrics;
 mod reads;
 mod refusals;
+mod restore;
 mod rollout_ages;
 mod samples;
 mod service;
@@ -19,17 +20,18 @@ mod verify;
 mod worker_address;
 mod workers;
 
-pub use backup::{RestoreOptions, RestoreSummary, StagedRestore, find_lost_version, is_backup_file, retire_database};
+pub use backup::{find_lost_version, is_backup_file};
+pub use restore::{RestoreOptions, restore_backup};
 
 use crate::{
     history::ChangeIndex,
-    state::{Change, Command, State, WorkerRecord},
+    state::{Change, Command, State},
 };
-use metaroute_consensus::{Consensus, Counters, Record, ReplicatedState, WorkerAddresses, WorkerSet};
+use metaroute_consensus::{Consensus, Counters, Record, ReplicatedState};
 use metaroute_protocol::{LogPosition, NetworkCache, WorkerId};
 use metaroute_transport::{ClusterConfig, DataDirectory, Endpoint, NodeId, Role, wait_for_termination};
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -70,30 +72,12 @@ impl ReplicatedState for State {
         self.choose_attesters()
     }
 
-    fn get_worker_set(&self) -> WorkerSet {
-        let get_addresses =
-            |(id, WorkerRecord { address, api_address, .. })| (id, WorkerAddresses { address, api_address });
-        WorkerSet {
-            position: self.manifest.as_ref().map(|manifest| manifest.position),
-            workers: self.workers.clone().into_iter().map(get_addresses).collect(),
-        }
-    }
-
-    fn add_workers(&mut self, workers: BTreeMap<WorkerId, WorkerAddresses>) -> anyhow::Result<()> {
-        backup::add_later_workers(self, workers)
-    }
-
     fn get_counters(&self) -> Counters {
         Counters { version: self.last_version, epoch: self.epoch, ..Counters::default() }
     }
 
-    /// Makes the manifest and the roster newer than any that a worker holds.
     fn start_history(&mut self, counters: Counters) {
-        (self.last_version, self.epoch) = (counters.version, counters.epoch);
-        self.fleet.position = counters.get_position();
-        if let Some(manifest) = &mut self.manifest {
-            (manifest.position, manifest.configuration.epoch) = (counters.get_position(), counters.epoch);
-        }
+        State::start_history(self, counters);
     }
 
     fn is_client_write(command: &Command) -> bool {

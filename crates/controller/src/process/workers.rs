@@ -1,15 +1,9 @@
 //! The connections that workers open to this controller.
 
 use super::{Controller, driver::Message};
-use crate::{
-    leader::Input,
-    state::{Change, Command},
-};
+use crate::leader::Input;
 use futures_util::{StreamExt, stream};
-use metaroute_consensus::{WorkerAddresses, WorkerSet};
-use metaroute_protocol::{
-    ControllerMessage, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, WorkerStatus, encode_value,
-};
+use metaroute_protocol::{ControllerMessage, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, encode_value};
 use metaroute_transport::{BootId, Connection, FrameReceiver, FrameSender, NodeId, has_process_ended};
 use std::{collections::BTreeMap, io, time::Instant};
 use tokio::sync::{mpsc, watch};
@@ -140,11 +134,6 @@ impl Controller {
             idle_since.send_replace(Some(Instant::now()));
             let message = receiver.receive().await?;
             idle_since.send_replace(None);
-            if let WorkerMessage::Members { position, addresses } = message {
-                let workers = addresses.into_iter().map(|(id, address)| (id, self.add_api_address(id, address)));
-                self.consensus.observe_worker_set(WorkerSet { position, workers: workers.collect() });
-                continue;
-            }
             if let WorkerMessage::Stopped { boot_id } = message {
                 let registered_id = self.get_state().workers.get(&worker).and_then(|record| record.boot_id);
                 self.workers.send_modify(|links| {
@@ -155,11 +144,7 @@ impl Controller {
             }
             if let WorkerMessage::Status(status) = &message {
                 self.consensus.observe_worker(worker, status);
-                if self.consensus.needs_worker_set(status) {
-                    // After a failure, the worker's next status repeats this.
-                    drop(self.workers.borrow()[&worker].queue.try_send(ControllerMessage::ListMembers));
-                }
-                let is_consistent = !self.consensus.has_seen_lost_entry(worker) && self.reserve_versions(status).await;
+                let is_consistent = !self.consensus.has_seen_lost_entry(worker);
                 let last_status = is_consistent.then(|| (Instant::now(), message.clone()));
                 self.workers
                     .send_modify(|links| _ = links.entry(worker).and_modify(|link| link.last_status = last_status));
@@ -169,29 +154,6 @@ impl Controller {
             }
             self.send_to_driver(Message::Input(Input::Worker(worker, message))).await;
         }
-    }
-
-    /// Workers do not store each other's API addresses, so only `cluster.toml` can supply one.
-    fn add_api_address(&self, worker: WorkerId, address: String) -> WorkerAddresses {
-        let node = self.config.get_node(NodeId::from(worker)).ok().filter(|node| node.address == address);
-        WorkerAddresses { api_address: node.map(|node| node.api_address.clone()).unwrap_or_default(), address }
-    }
-
-    /// After a restore, a worker may hold a version that the backup lacks. Returns whether its number is reserved.
-    async fn reserve_versions(&self, status: &WorkerStatus) -> bool {
-        let state = self.get_state();
-        if status.stored_version <= state.last_version {
-            return true;
-        }
-        let leadership = self.consensus.get_leadership();
-        if leadership.leader == Some(self.id) {
-            let changes = vec![Change::SkipVersions { last_version: status.stored_version }];
-            let command = Command { revision: state.revision, changes };
-            super::command_log::log_command(&command);
-            // After a failure, the worker's next status repeats this.
-            drop(self.consensus.append_command(leadership.term, &command).await);
-        }
-        status.stored_version <= self.get_state().last_version
     }
 }
 

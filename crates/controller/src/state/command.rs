@@ -81,7 +81,7 @@ pub enum Change {
         key: String,
         value: Bytes,
     },
-    /// Reserves the numbers of versions that a restore discarded.
+    /// Reserves the numbers of versions that a restore discarded. Only logs of formats up to 9 have it.
     SkipVersions {
         last_version: u64,
     },

@@ -3,6 +3,7 @@
 mod archive;
 mod command;
 mod fleet;
+mod restore;
 mod rollout;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +12,7 @@ pub use archive::*;
 pub use command::{Change, Command, Fingerprint, Reservation};
 pub use fleet::{Fleet, count_tolerated_failures};
 use metaroute_protocol::{Blob, BlobPatch, BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
+pub use restore::RestoreSummary;
 pub use rollout::Rollout;
 use serde::{Deserialize, Serialize};
 
@@ -47,25 +49,8 @@ pub struct WorkerRecord {
     /// The registered process.
     pub boot_id: Option<u64>,
     pub is_stopped: bool,
-    /// The entry that last set `boot_id` and `is_stopped`. A restore that clears them leaves it nonzero.
+    /// The entry that last set `boot_id` and `is_stopped`.
     pub position: LogPosition,
-}
-
-impl WorkerRecord {
-    /// Whether the worker has not registered since a restore, so that its disk may have versions that no other node knows.
-    pub(crate) fn has_unknown_versions(&self) -> bool {
-        self.boot_id.is_none() && !self.is_stopped && self.position != LogPosition::default()
-    }
-
-    /// Forgets what the discarded history may have changed: it may have registered any worker again.
-    pub(crate) fn reset_for_restore(&mut self, has_unknown_versions: bool) {
-        self.is_stopped = false;
-        if has_unknown_versions {
-            (self.boot_id, self.position) = (None, self.position.max(LogPosition { term: 0, index: 1 }));
-        } else if self.boot_id.is_none() {
-            self.position = LogPosition::default();
-        }
-    }
 }
 
 impl State {

@@ -2,10 +2,11 @@
 
 use crate::{common::*, fixture::*};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::{
     fs,
     os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
 };
 
 const CONTROLLERS: [&str; 3] = ["controller-1", "controller-2", "controller-3"];
@@ -18,6 +19,20 @@ impl TestCluster {
         let paths = ids.iter().map(|id| self.get_database_path(id));
         let copies = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
         || copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap())
+    }
+
+    /// Deploys `delay-first`, and returns its number.
+    #[track_caller]
+    pub(crate) fn deploy_version_above(&self, last_version: u64) -> u64 {
+        let version = self.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"].as_u64().unwrap();
+        assert!(version > last_version, "version {version} is not above {last_version}");
+        version
+    }
+
+    /// Restores `backup` on controller `id`, as on one of several machines.
+    pub(crate) fn restore_controller(&self, backup: &Path, id: &str) -> Value {
+        let (root, directory) = (self.directory.path(), self.directory.path().join("nodes").join(id));
+        run_json(0, &[&"cluster", &"restore", &backup, &"--id", &id, &"--config", &root, &"--data-dir", &directory])
     }
 
     fn store_assertions(&self) {
@@ -42,7 +57,8 @@ fn restore_returns_to_the_backup_and_reuses_no_version_number() {
     // The second restore is that of several machines, in which the other controllers keep their newer disks.
     let (root, controller_directory) = (cluster.directory.path(), cluster.directory.path().join("nodes/controller-2"));
     let targets: [Arguments; 2] = [&[&root], &[&controller_directory, &"--id=controller-2", &"--config", &root]];
-    for (target, next_version) in targets.into_iter().zip([3, 4]) {
+    let mut last_version = 2;
+    for target in targets {
         cluster.run_lifecycle("down", &[]).assert_status(0);
         let command: Arguments = &[&"cluster", &"restore", &backup, &"--data-dir"];
         assert_eq!(run_json(0, &[command, target].concat())["version"], 1);
@@ -53,15 +69,18 @@ fn restore_returns_to_the_backup_and_reuses_no_version_number() {
         cluster.run_json(0, &[&"token", &"confirm", &"ada"]);
         assert_eq!(cluster.run_json(0, &[&"assertions", &"show", &"--token-file", &token])["text"], ASSERTIONS);
         assert_eq!(cluster.run_json(0, &[&"verdict", &verdict["request_id"].as_str().unwrap()]), verdict);
-        assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], next_version);
-        cluster.wait_for_routes("delay-first", next_version);
+        last_version = cluster.deploy_version_above(last_version);
+        cluster.wait_for_routes("delay-first", last_version);
     }
 
-    cluster.run_lifecycle("down", &[]).assert_status(0);
-    fs::remove_dir_all(root.join("nodes")).unwrap();
-    cluster.run_lifecycle("restore", &[&backup, &"--last-version=4"]).assert_status(0);
-    cluster.run_lifecycle("up", &[]).assert_status(0);
-    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 5);
+    // No disk has the numbers. The second restore is as on a machine whose clock is behind.
+    for minimum in [0, 1 << 50] {
+        cluster.run_lifecycle("down", &[]).assert_status(0);
+        fs::remove_dir_all(root.join("nodes")).unwrap();
+        cluster.run_lifecycle("restore", &[&backup, &format!("--last-version={minimum}")]).assert_status(0);
+        cluster.run_lifecycle("up", &[]).assert_status(0);
+        last_version = cluster.deploy_version_above(last_version.max(minimum));
+    }
 }
 
 #[test]
@@ -83,7 +102,7 @@ fn three_old_controllers_serve_nothing_until_a_restore() {
     cluster.run_lifecycle("restore", &[&cluster.get_database_path("controller-3")]).assert_status(0);
     cluster.run_lifecycle("up", &[]).assert_status(0);
     cluster.wait_for_routes("rasmark", 1);
-    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 3);
+    cluster.deploy_version_above(2);
 }
 
 #[test]
@@ -219,8 +238,7 @@ fn truncated_file_is_named_and_replaces_nothing() {
     let (root, backup) = (cluster.directory.path(), cluster.directory.path().join("backup"));
     cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
     cluster.run_lifecycle("down", &[]).assert_status(0);
-    let truncate_file =
-        |path: &std::path::Path| fs::File::options().write(true).open(path).unwrap().set_len(8192).unwrap();
+    let truncate_file = |path: &Path| fs::File::options().write(true).open(path).unwrap().set_len(8192).unwrap();
 
     truncate_file(&backup);
     let expected = fs::read(cluster.get_database_path("controller-1")).unwrap();
@@ -350,23 +368,24 @@ fn check_recovery_from_damage(is_verdict_read_first: bool, damage_file: fn(&fs::
 }
 
 #[test]
-fn any_surviving_disk_keeps_a_version_number_from_reuse() {
+fn any_surviving_disk_keeps_a_version_number_from_reuse_if_the_clock_is_behind() {
     let cluster = TestCluster::start();
-    let (root, backup) = (cluster.directory.path(), cluster.directory.path().join("backup"));
+    let backup = cluster.directory.path().join("backup");
     cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
-    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 2);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    cluster.run_lifecycle("restore", &[&backup, &format!("--last-version={}", 1_u64 << 50)]).assert_status(0);
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    let last_version = cluster.deploy_version_above(1 << 50);
     let restore_backup = |surviving_id: &str| {
         cluster.run_lifecycle("down", &[]).assert_status(0);
         let lost_ids = CONTROLLERS.into_iter().chain(WORKERS).filter(|&id| id != surviving_id);
         lost_ids.for_each(|id| fs::remove_file(cluster.get_database_path(id)).unwrap());
-        let target: Arguments =
-            &[&"--id=controller-1", &"--config", &root, &"--data-dir", &root.join("nodes/controller-1")];
-        run_json(0, &[&[&"cluster" as _, &"restore" as _, &backup as _], target].concat());
+        CONTROLLERS.into_iter().for_each(|id| drop(cluster.restore_controller(&backup, id)));
         cluster.run_lifecycle("up", &[]).assert_status(0);
         cluster.wait_for_routes("rasmark", 1);
     };
     ["worker-1", "worker-1", "controller-1", "controller-2"].into_iter().for_each(restore_backup);
-    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["version"], 3);
+    cluster.deploy_version_above(last_version);
 }
 
 #[test]
@@ -447,51 +466,19 @@ fn backup_replaces_only_an_earlier_backup() {
 }
 
 #[test]
-fn worker_that_was_added_after_the_backup_is_listed_after_the_restore() {
+fn worker_that_was_added_after_the_backup_is_named_and_can_be_added_again() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
-    let (root, backup) = (cluster.directory.path(), cluster.directory.path().join("backup"));
+    let backup = cluster.directory.path().join("backup");
     cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
-    for _ in 0..2 {
-        cluster.run_json(0, &[&"cluster", &"add-worker"]);
-    }
-    cluster.run_json(0, &[&"cluster", &"evict", &"worker-3"]);
-    // After this rollout, worker-1 has stored the final members.
-    cluster.run_json(0, &[&"rollout", &get_policy("delay-first")]);
-    let set_failure_timeout = |milliseconds| {
-        let mut config = metaroute_transport::ClusterConfig::load(root).unwrap();
-        let previous = std::mem::replace(&mut config.settings.failure_timeout_ms, milliseconds);
-        config.save().unwrap();
-        previous
-    };
-
-    for source in ["worker", "replaced database", "other controller"] {
-        let leader = cluster.list_nodes().iter().position(|node| node["is_leader"] == true).unwrap();
-        let surviving_id = if source == "worker" { WORKERS[0] } else { CONTROLLERS[leader] };
-        let target_id = CONTROLLERS[(leader + usize::from(source == "other controller")) % 3];
-        cluster.run_lifecycle("down", &[]).assert_status(0);
-        let ids = [&WORKERS[..1], &CONTROLLERS].concat();
-        let lost_ids = ids.iter().filter(|&&id| id != surviving_id);
-        lost_ids.for_each(|id| drop(fs::remove_file(cluster.get_database_path(id))));
-        let directory = root.join("nodes").join(target_id);
-        run_json(
-            0,
-            &[&"cluster", &"restore", &backup, &"--id", &target_id, &"--config", &root, &"--data-dir", &directory],
-        );
-        // The restore waits this long for worker-1.
-        let previous_timeout = set_failure_timeout(60_000);
-        let processes = cluster.start_nodes(&ids);
-        let workers = cluster.list_nodes().split_off(3);
-        assert_eq!(
-            Vec::from_iter(workers.iter().map(|node| &node["id"])),
-            ["worker-1", "worker-2"],
-            "source is {source}"
-        );
-        assert_eq!(workers[1]["state"], "unreachable");
-        drop(processes);
-        set_failure_timeout(previous_timeout);
-        cluster.run_lifecycle("up", &[]).assert_status(0);
-        cluster.wait_for_routes("rasmark", 1);
-        assert_ne!(cluster.get_node("worker-2")["routers"], json!([]));
-    }
-    assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["state"], "deployed");
+    cluster.run_json(0, &[&"cluster", &"add-worker"]);
+    let last_version = cluster.deploy_version_above(1);
+    cluster.run_lifecycle("down", &[]).assert_status(0);
+    let report = cluster.run_lifecycle("restore", &[&backup, &"--json"]).assert_status(0).parse_json();
+    assert_eq!(report["missing_workers"], json!(["worker-2"]));
+    cluster.run_lifecycle("up", &[]).assert_status(0);
+    cluster.wait_for_routes("rasmark", 1);
+    // It has dropped the routes of the discarded version.
+    wait_until(|| cluster.run_command(&[&"audit", &"--node=worker-2"]).status == 2);
+    assert_ne!(cluster.run_json(0, &[&"cluster", &"add-worker", &"worker-2"])["router_count"], 0);
+    cluster.wait_for_routes("delay-first", cluster.deploy_version_above(last_version));
 }

@@ -17,7 +17,7 @@ impl TestCluster {
     }
 
     /// Restores version 1 while only the disk of worker-2 has version 2. Runs the other nodes until the result is dropped.
-    fn restore_without_second_worker(&self, options: Arguments) -> impl Sized + use<> {
+    fn restore_without_second_worker(&self) -> impl Sized + use<> {
         let backup = self.write_backup("backup");
         assert_eq!(self.deploy_policy("delay-first"), 2);
         self.run_lifecycle("down", &[]).assert_status(0);
@@ -26,7 +26,7 @@ impl TestCluster {
         // As on another machine, the controllers cannot see whether it runs.
         let root = self.directory.path();
         fs::rename(root.join("nodes/worker-2"), root.join("remote-worker")).unwrap();
-        self.run_lifecycle("restore", &[&[&backup as _], options].concat()).assert_status(0);
+        self.run_lifecycle("restore", &[&backup]).assert_status(0);
         let processes = self.start_nodes(&ids);
         wait_until(|| self.get_node("worker-1")["state"] == "up");
         processes
@@ -53,7 +53,7 @@ fn backup_of_an_empty_or_unrelated_history_does_not_replace_the_last_backup() {
 }
 
 #[test]
-fn backup_with_a_discarded_version_is_replaced_only_after_a_restore() {
+fn backup_with_a_discarded_version_is_never_replaced() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
     let older_backup = cluster.write_backup("older");
     cluster.run_lifecycle("down", &[]).assert_status(0);
@@ -77,17 +77,14 @@ fn backup_with_a_discarded_version_is_replaced_only_after_a_restore() {
     // No disk has version 2, as in a trial restore.
     restore_backup(&[&older_backup]);
     assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
-    restore_backup(&[&older_backup, &"--last-version=2"]);
-    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
     fs::remove_file(&newer_backup).unwrap();
 
-    assert_eq!(cluster.deploy_policy("delay-first"), 3);
+    let version = cluster.deploy_version_above(2);
     cluster.write_backup("newer");
-    assert_eq!(cluster.deploy_policy("rasmark"), 4);
-    // The second restore replaces databases that no longer have version 3.
     restore_backup(&[&older_backup]);
-    restore_backup(&[&older_backup]);
-    cluster.write_backup("newer");
+    let refusal = cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]);
+    assert_contains(refusal, &format!("has a version {version} that"));
+    cluster.write_backup("older");
 }
 
 #[test]
@@ -104,14 +101,14 @@ fn old_disks_with_an_earlier_restore_do_not_replace_the_last_backup() {
     let [nodes, old_nodes] = ["nodes", "old-nodes"].map(|name| cluster.directory.path().join(name));
     fs::rename(&nodes, &old_nodes).unwrap();
     restore_backup();
-    cluster.deploy_policy("delay-first");
+    let expected = format!("has a version {} that", cluster.deploy_policy("delay-first"));
     let newer_backup = cluster.write_backup("newer");
 
     cluster.run_lifecycle("down", &[]).assert_status(0);
     fs::remove_dir_all(&nodes).unwrap();
     fs::rename(&old_nodes, &nodes).unwrap();
     cluster.run_lifecycle("up", &[]).assert_status(0);
-    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), "has a version 2 that");
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &newer_backup]), &expected);
 }
 
 #[test]
@@ -142,46 +139,59 @@ fn check_backup_from_trial_disks(has_earlier_restore: bool) {
     cluster.run_lifecycle("up", &[]).assert_status(0);
     run_shell("mv nodes trial-nodes && mv original-nodes nodes");
     cluster.run_lifecycle("up", &[]).assert_status(0);
-    cluster.deploy_policy("delay-first");
+    let expected = format!("has a version {} that", cluster.deploy_policy("delay-first"));
     cluster.write_backup("backup");
     run_shell("rm -r nodes && mv trial-nodes nodes");
     cluster.run_lifecycle("up", &[]).assert_status(0);
-    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 2 that");
-    assert_eq!(cluster.deploy_policy("delay-first"), 2);
-    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 2 that");
-    // A second trial discards another version 2.
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), &expected);
+    cluster.deploy_policy("delay-first");
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), &expected);
+    // A second trial discards another version.
     cluster.run_lifecycle("down", &[]).assert_status(0);
     cluster.run_lifecycle("restore", &[&older_backup]).assert_status(0);
     cluster.run_lifecycle("up", &[]).assert_status(0);
-    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), "has a version 2 that");
+    assert_contains(cluster.run_json(2, &[&"cluster", &"backup", &"--out", &backup]), &expected);
 }
 
-/// The disks are the same after a rollout, the loss of all controllers' disks, and a deliberate restore.
 #[test]
-#[should_panic(expected = "known issue")]
 fn abandoned_restore_discards_no_version_that_only_a_worker_has() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
     let (backup, path) = (cluster.write_backup("backup"), cluster.get_database_path("controller-1"));
     cluster.run_lifecycle("down", &[]).assert_status(0);
     fs::remove_file(&path).unwrap();
-    let (root, directory) = (cluster.directory.path(), path.parent().unwrap());
-    run_json(
-        0,
-        &[&"cluster", &"restore", &backup, &"--id=controller-1", &"--config", &root, &"--data-dir", &directory],
-    );
+    let root = cluster.directory.path();
+    cluster.restore_controller(&backup, "controller-1");
     fs::rename(&path, root.join("abandoned")).unwrap();
     cluster.run_lifecycle("up", &[]).assert_status(0);
     assert_eq!(cluster.deploy_policy("delay-first"), 2);
     cluster.run_lifecycle("down", &[]).assert_status(0);
     CONTROLLERS.iter().for_each(|id| fs::remove_file(cluster.get_database_path(id)).unwrap());
     fs::rename(root.join("abandoned"), &path).unwrap();
-    cluster.run_lifecycle("up", &[]);
-    let status = cluster.run_command(&[&"status", &"--json"]).parse_json();
-    assert_ne!(status["committed_version"], 1, "known issue: only a controller's write blocks a restore");
+    let _worker = cluster.start_nodes(&["worker-1"]);
+    let controllers = cluster.start_nodes(&CONTROLLERS);
+    wait_until(|| cluster.run_command(&[&"status", &"--timeout=1"]).stderr.contains("worker-1 has a write that"));
+    assert_eq!(cluster.run_command(&[&"status", &"--node=worker-1", &"--json"]).parse_json()["committed_version"], 2);
+
+    drop(controllers);
+    CONTROLLERS.into_iter().for_each(|id| drop(cluster.restore_controller(&backup, id)));
+    let _controllers = cluster.start_nodes(&CONTROLLERS);
+    cluster.wait_for_routes("rasmark", 1);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn cluster_serves_beside_the_disk_of_an_abandoned_restore() {
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let backup = cluster.write_backup("backup");
+    kill_nodes(&[cluster.get_node("controller-1")]);
+    cluster.restore_controller(&backup, "controller-1");
+    assert_eq!(cluster.deploy_policy("delay-first"), 2);
+    let _controller = cluster.start_nodes(&["controller-1"]);
+    let has_error = |text: &str| text.contains("has a write that the replaced database lacked");
+    wait_until(|| cluster.get_node("controller-1")["error"].as_str().is_some_and(has_error));
+    assert_eq!(cluster.deploy_policy("rasmark"), 3);
+}
+
+#[test]
 fn version_number_of_a_worker_that_no_other_disk_lists_is_not_reused() {
     let cluster = TestCluster::start_with(generate_small_network(), 1);
     let backup = cluster.write_backup("backup");
@@ -192,7 +202,7 @@ fn version_number_of_a_worker_that_no_other_disk_lists_is_not_reused() {
     ids.iter().for_each(|id| fs::remove_file(cluster.get_database_path(id)).unwrap());
     cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
     let _processes = cluster.start_nodes(&ids);
-    assert_ne!(cluster.deploy_policy("delay-first"), 2, "known issue: no running node knows of worker-2");
+    cluster.deploy_version_above(2);
 }
 
 #[test]
@@ -209,15 +219,14 @@ fn version_number_of_a_worker_whose_eviction_a_restore_reverted_is_not_reused() 
     cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
     cluster.run_lifecycle("up", &[]).assert_status(0);
     wait_until(|| cluster.get_node("worker-2")["state"] == "up");
-    assert_eq!(cluster.deploy_policy("delay-first"), 3);
+    let last_version = cluster.deploy_version_above(2);
     cluster.run_lifecycle("down", &[]).assert_status(0);
     copies.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     fs::remove_file(cluster.get_database_path("worker-1")).unwrap();
     cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
     let _processes = cluster.start_nodes(&[&CONTROLLERS[..], &["worker-1"]].concat());
     cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
-    let version = cluster.deploy_policy("delay-first");
-    assert!(version > 3, "version {version} is reused");
+    cluster.deploy_version_above(last_version);
 }
 
 #[test]
@@ -236,15 +245,13 @@ fn version_number_of_a_worker_that_replaced_all_others_is_not_reused() {
     _ = fs::remove_dir_all(cluster.directory.path().join("nodes/worker-1"));
     cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
     let _processes = cluster.start_nodes(&[&CONTROLLERS[..], &["worker-1"]].concat());
-    cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
-    let version = cluster.deploy_policy("delay-first");
-    assert!(version > 3, "version {version} is reused");
+    cluster.deploy_version_above(3);
 }
 
 #[test]
 fn version_number_of_a_marked_worker_is_not_reused() {
     let cluster = TestCluster::start_with(generate_small_network(), 2);
-    let _processes = cluster.restore_without_second_worker(&[]);
+    let _processes = cluster.restore_without_second_worker();
     // The rollout is submitted before the worker is marked.
     let version = std::thread::scope(|scope| {
         let rollout = scope.spawn(|| cluster.run_json(0, &[&"rollout", &get_policy("delay-first"), &"--timeout=280"]));
@@ -262,21 +269,10 @@ fn version_number_of_a_marked_worker_is_not_reused() {
 #[test]
 fn version_number_of_an_evicted_worker_is_not_reused() {
     let cluster = TestCluster::start_with(generate_small_network(), 2);
-    let _processes = cluster.restore_without_second_worker(&[]);
+    let _processes = cluster.restore_without_second_worker();
     cluster.run_json(0, &[&"cluster", &"evict", &"worker-2"]);
     let version = cluster.deploy_policy("delay-first");
     assert!(version > 2, "version {version} is reused");
-}
-
-#[test]
-fn worker_replaces_a_version_whose_number_a_wrong_last_version_has_reused() {
-    let cluster = TestCluster::start_with(generate_small_network(), 2);
-    let _processes = cluster.restore_without_second_worker(&[&"--last-version=1"]);
-    cluster.run_json(0, &[&"cluster", &"mark-stopped", &"worker-2"]);
-    let policy = cluster.write_file("edited.mr", &(fs::read_to_string(get_policy("rasmark")).unwrap() + "# edited\n"));
-    assert_eq!(cluster.run_json(0, &[&"rollout", &policy])["version"], 2);
-    let _worker = cluster.start_second_worker();
-    cluster.wait_for_routes("rasmark", 2);
 }
 
 #[test]

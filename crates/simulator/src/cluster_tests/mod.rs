@@ -10,6 +10,7 @@ mod random_faults;
 mod reads;
 mod rechecks;
 mod replacements;
+mod restores;
 mod scheduling;
 mod transfers;
 mod verdicts;

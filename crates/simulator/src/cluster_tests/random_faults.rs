@@ -15,17 +15,17 @@ use crate::controllers::{Cluster, Controllers};
 
 const UNSAFE_POLICY: &str = include_str!("../../../../examples/policies/rejected/no-hop-count.mr");
 
-struct Scenario {
-    cluster: Cluster,
+pub(super) struct Scenario {
+    pub(super) cluster: Cluster,
     case: RandomCase,
     /// The last one is not a member at first.
-    workers: Vec<WorkerId>,
+    pub(super) workers: Vec<WorkerId>,
     /// A copy of a disk at version 1.
     old_disk: Disk,
 }
 
 impl Scenario {
-    fn new(seed: u64, standby_count: u32) -> Self {
+    pub(super) fn new(seed: u64, standby_count: u32) -> Self {
         let mut case = RandomCase::new(seed);
         let worker_count = case.rng.random_range(1..=5) + standby_count;
         let mut cluster =
@@ -39,7 +39,7 @@ impl Scenario {
         *self.workers.choose(&mut self.cluster.rng).unwrap()
     }
 
-    fn start_request(&mut self) {
+    pub(super) fn start_request(&mut self) {
         let (worker, Self { cluster, case, .. }) = (self.draw_worker(), &mut *self);
         cluster.leader.kills_leader_after_commit = cluster.rng.random_bool(0.2);
         for _ in 0..cluster.rng.random_range(0..3) {
@@ -76,7 +76,7 @@ impl Scenario {
         self.cluster.start_admin_write(AdminAction::ChangeWorker(request));
     }
 
-    fn inject_fault(&mut self) {
+    pub(super) fn inject_fault(&mut self) {
         let (worker, Self { cluster, case, workers, old_disk }) = (self.draw_worker(), &mut *self);
         let mut nodes =
             Vec::from_iter(workers.iter().map(|id| id.0).chain(Controllers::CONTROLLER_NUMBERS.iter().copied()));
@@ -121,7 +121,7 @@ impl Scenario {
         }
     }
 
-    fn repair_faults(&mut self) {
+    pub(super) fn repair_faults(&mut self) {
         self.cluster.fault_probability = 0.0;
         self.cluster.cuts.clear();
         for &worker in &self.workers {

@@ -271,12 +271,6 @@ impl Worker {
             }
             ControllerMessage::CancelJob(id) => self.cancel_jobs(|owner, job| (owner, job) == (controller, id)),
             ControllerMessage::Read { id, request } => self.start_read(Some(controller), id, request),
-            ControllerMessage::ListMembers => {
-                let position = self.replica.stored.get_position();
-                let addresses =
-                    self.replica.stored.roster.as_ref().map(|roster| roster.addresses.clone()).unwrap_or_default();
-                self.outputs.push_back(Output::Controller(controller, WorkerMessage::Members { position, addresses }));
-            }
         }
     }
 

@@ -3,10 +3,9 @@
 use super::{ClusterArguments, processes::lock_cluster_directory, tokens::describe_unconfirmed_tokens};
 use crate::output::{ExitStatus, Output, print_diagnostic, start_progress};
 use anyhow::{Context, ensure};
-use itertools::Itertools;
 use metaroute_api::Timeout;
 use metaroute_controller::{
-    RestoreOptions, RestoreSummary, StagedRestore, find_lost_version, is_backup_file, retire_database, verify_backup,
+    RestoreOptions, find_lost_version, is_backup_file, restore_backup, state::RestoreSummary, verify_backup,
 };
 use metaroute_transport::{ClusterConfig, DataDirectory, NodeId, Role, abort_on_panic, find_running_pid};
 use serde_json::json;
@@ -14,7 +13,7 @@ use std::{fs::File, path::PathBuf};
 
 #[derive(clap::Args)]
 pub(crate) struct BackupArguments {
-    /// The file to write; it may be an earlier backup, which only a complete one of the same history replaces
+    /// The file to write; it may be an earlier backup, if the cluster has its newest version
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     #[command(flatten)]
@@ -76,10 +75,10 @@ pub(crate) struct RestoreArguments {
     /// With --id: the cluster's cluster.toml
     #[arg(long, value_name = "FILE", requires = "id")]
     config: Option<PathBuf>,
-    /// The highest version number that was used; needed if no member's disk has it
-    #[arg(long, value_name = "N")]
-    last_version: Option<u32>,
-    /// The newest committed version; needed only if the databases do not show whether a rollout was committed
+    /// The highest version number that was used; needed only if the clock is behind, and no disk has that version
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(..1 << 52))]
+    last_version: Option<u64>,
+    /// The newest committed version; needed only if the file does not show whether a rollout was committed
     #[arg(long, value_name = "N")]
     committed_version: Option<u64>,
 }
@@ -95,14 +94,12 @@ impl RestoreArguments {
             "the controllers run on other machines: run this on one of them, with --id and --config"
         );
         let progress = start_progress("Restoring the backup", None);
-        let last_version = self.last_version.unwrap_or_default().into();
+        let last_version = self.last_version.unwrap_or_default();
         let options = RestoreOptions { last_version, committed_version: self.committed_version };
-        let restore = StagedRestore::prepare(&self.file, &config.cluster_id, &directories, options)
+        let (summary, retired_paths) = restore_backup(&self.file, &config.cluster_id, &directories, options)
             .with_context(|| format!("cannot restore {}", self.file.display()))?;
-        let retired_paths: Vec<_> = directories.iter().map(retire_database).flatten_ok().try_collect()?;
-        let summary = restore.install_database()?;
         drop(progress);
-        print_restore(&summary, &retired_paths, output)?;
+        print_restore(&summary, &retired_paths, (&config, directories.len()), output)?;
         Ok(ExitStatus::Success)
     }
 
@@ -121,16 +118,32 @@ impl RestoreArguments {
     }
 }
 
-fn print_restore(summary: &RestoreSummary, retired_paths: &[PathBuf], output: Output) -> anyhow::Result<()> {
-    let RestoreSummary { version, tokens, refused_rollouts } = summary;
+/// `restored_count` is the number of controllers of `config` that this command has restored.
+fn print_restore(
+    summary: &RestoreSummary,
+    retired_paths: &[PathBuf],
+    (config, restored_count): (&ClusterConfig, usize),
+    output: Output,
+) -> anyhow::Result<()> {
+    let RestoreSummary { version, tokens, refused_rollouts, workers } = summary;
+    let is_missing = |id: &NodeId| !workers.iter().any(|&worker| NodeId::from(worker) == *id);
+    let missing_workers = Vec::from_iter(config.get_nodes(Role::Worker).map(|node| node.id).filter(is_missing));
     let report = json!({
         "version": version,
         "tokens": tokens,
         "refused_rollouts": refused_rollouts,
+        "missing_workers": missing_workers,
         "previous_databases": retired_paths,
     });
     output.print_report(&report, || {
-        let mut lines = vec![format!("Restored version {version}. Start all nodes; the workers return to it.")];
+        let next_step = match restored_count < config.get_nodes(Role::Controller).count() {
+            true => "Restore the same file on the other controllers, then start all three",
+            false => "Start all nodes",
+        };
+        let mut lines = vec![format!("Restored version {version}. {next_step}; the workers return to it.")];
+        lines.extend(missing_workers.iter().map(|id| {
+            format!("The backup lacks {id}. To make it a member again, run `metaroute cluster add-worker {id}`.")
+        }));
         lines.extend(
             refused_rollouts.iter().map(|id| format!("Refused rollout {id}, which was in progress at the backup.")),
         );
