@@ -75,7 +75,7 @@ pub(crate) fn shorten_request<R: Upload>(
             fetch_chunks(&format!("/v1/policy-chunks?group_hashes={}{parameter}", groups.hashes))?;
         if !base.is_empty() {
             let list_parts = create_encoder(&hashes);
-            let files = groups.list_files(&unchanged_groups, false);
+            let files = groups.list_changed_files(&unchanged_groups).into_iter();
             let files =
                 files.map(|(name, text)| list_parts(text.clone()).map(|parts| (name.clone(), parts))).try_collect()?;
             (*patch, *policy) =
@@ -200,10 +200,10 @@ impl ChunkIndexes {
             let files = files.into_iter().map(|(name, parts)| build_file(parts).map(|text| (name, text)));
             let Sources { root, files, .. } = Sources::from_texts(root, files.try_collect()?).normalize_files();
             // A client's hashes are those of normalized files, so the files with equal hashes need no change.
-            *policy = Some(Sources::from_texts(
-                root,
-                groups.list_files(&unchanged_groups, true).cloned().chain(files).collect(),
-            ));
+            let mut all_files = groups.files.clone();
+            groups.list_changed_files(&unchanged_groups).into_iter().for_each(|(name, _)| _ = all_files.remove(name));
+            all_files.extend(files);
+            *policy = Some(Sources::from_texts(root, all_files));
         }
         // An edit with a base is compiled only after it has been replicated.
         if let Some(message) = policy.as_ref().and_then(Sources::check_size) {
@@ -244,7 +244,7 @@ impl ChunkIndex {
     }
 
     fn from_groups(base: String, groups: &FileGroups, unchanged_groups: &[u8]) -> Self {
-        Self::new(Some(base), groups.list_files(unchanged_groups, false).map(|(_, text)| text))
+        Self::new(Some(base), groups.list_changed_files(unchanged_groups).into_iter().map(|(_, text)| text))
     }
 
     /// Returns the function that builds each file of the patch for `field`.

@@ -24,7 +24,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (index, path) in edits.iter().enumerate() {
         // The versions of a leader share their unchanged texts, and it has hashed the others.
         let mut local = Sources::load(Path::new(path))?;
-        for (name, text) in &mut local.files {
+        for (name, text) in local.files.iter_mut() {
             *text = base.files.get(name).filter(|old| *old == text).unwrap_or(text).clone();
         }
         local.files.values().for_each(|text| _ = text.fingerprint());

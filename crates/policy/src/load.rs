@@ -50,9 +50,6 @@ pub(crate) const AS_SET_FUNCTION: &str = "asns";
 /// The conditions whose first argument is the path of a [`FileKind::Vrps`].
 pub(crate) const RPKI_CONDITIONS: [&str; 3] = ["rpki_valid", "rpki_invalid", "rpki_not_found"];
 
-/// The key and the use of some files.
-type Dependencies = BTreeSet<(String, FileKind)>;
-
 impl FileKind {
     fn list_extensions(self) -> &'static [&'static str] {
         match self {
@@ -82,7 +79,9 @@ impl FileKind {
 }
 
 /// The paths that a module names, as written, and their uses.
-pub(crate) type References = Option<Arc<[(Box<str>, FileKind)]>>;
+pub(crate) type ModuleReferences = Arc<[(Box<str>, FileKind)]>;
+/// `None` for a data file.
+pub(crate) type References = Option<ModuleReferences>;
 
 pub(crate) struct LoadedFile {
     pub(crate) text: SourceText,
@@ -98,13 +97,9 @@ impl LoadedFile {
     }
 
     fn new(text: SourceText, kind: FileKind) -> Self {
-        let list_references = || {
-            let paths = list_paths("", &text).map(|(path, _, kind)| (path, kind)).unique();
-            paths.take(MAX_FILE_COUNT + 1).map(|(path, kind)| (path.into(), kind)).collect()
-        };
+        let load_references = || (kind == FileKind::Module).then(|| text.load_references().clone());
         // Every use of the sources needs the hashes, and here they are computed in parallel.
-        let (references, ()) =
-            rayon::join(|| (kind == FileKind::Module).then(list_references), || text.hash_in_parallel());
+        let (references, ()) = rayon::join(load_references, || text.hash_in_parallel());
         Self { text, references, export: None }
     }
 }
@@ -241,9 +236,10 @@ impl Sources {
         while !names.is_empty()
             && let Some(module) = pending.pop()
         {
-            for (name, kind) in find_dependencies(&module, self.files.get(&module).map_or("", |text| text)) {
+            for (path, kind) in self.files.get(&module).into_iter().flat_map(|text| text.load_references().iter()) {
+                let name = join_path(&module, path);
                 names.remove(name.as_str());
-                pending.extend((kind == FileKind::Module && visited.insert(name.clone())).then_some(name));
+                pending.extend((*kind == FileKind::Module && visited.insert(name.clone())).then_some(name));
             }
         }
         names
@@ -408,15 +404,10 @@ fn resolve_links(path: &Path) -> PathBuf {
     })
 }
 
-/// The keys of [`list_paths`], until they exceed the limit.
-fn find_dependencies(name: &str, text: &str) -> Dependencies {
-    let (mut paths, mut dependencies) = (list_paths(name, text), Dependencies::new());
-    while dependencies.len() <= MAX_FILE_COUNT
-        && let Some((_, key, kind)) = paths.next()
-    {
-        dependencies.insert((key, kind));
-    }
-    dependencies
+/// The distinct paths of [`list_paths`], until they exceed the limit.
+pub(crate) fn list_references(text: &str) -> ModuleReferences {
+    let paths = list_paths("", text).map(|(path, _, kind)| (path, kind)).unique();
+    paths.take(MAX_FILE_COUNT + 1).map(|(path, kind)| (path.into(), kind)).collect()
 }
 
 /// Yields the path, key and use of each file named by `import`, `prefixes`, `asns` and [`RPKI_CONDITIONS`]. Works on tokens, so

@@ -11,6 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::ir::compute_fingerprint;
+use crate::load::{ModuleReferences, list_references};
 use crate::text_chunks::{DeferredText, TextChunk, list_complete_chunks};
 
 /// A copy-on-write string. It is cloned in constant time, hashed once, and serialized as a plain string.
@@ -25,6 +26,7 @@ struct Content {
     text: OnceLock<Arc<String>>,
     chunks: OnceLock<ChunkList>,
     fingerprint: OnceLock<u128>,
+    references: OnceLock<ModuleReferences>,
 }
 
 #[derive(Default)]
@@ -170,6 +172,11 @@ impl SourceText {
     /// Hashes the chunks in the current thread pool, so that [`Self::fingerprint`] need not.
     pub(crate) fn hash_in_parallel(&self) {
         self.chunks().par_iter().with_min_len(4).for_each(|chunk| _ = chunk.id());
+    }
+
+    /// Returns the paths that the text names if it is a module.
+    pub(crate) fn load_references(&self) -> &ModuleReferences {
+        self.0.references.get_or_init(|| list_references(&self.to_text()))
     }
 
     /// Identifies the text within this process.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
-use crate::{SourceText, sanitize_text};
+use crate::{SourceFiles, SourceText, sanitize_text};
 
 /// More than [`sanitize_text`] keeps.
 const MAX_LOCATION_BYTES: usize = 8192;
@@ -22,7 +22,7 @@ pub struct Sources {
     pub root: String,
     /// The text of each file, by its `/`-separated relative path.
     #[schema(value_type = BTreeMap<String, String>)]
-    pub files: BTreeMap<String, SourceText>,
+    pub files: SourceFiles,
     /// The local directory that the paths are relative to. Used only to display them.
     #[serde(skip)]
     pub(crate) directory: PathBuf,
@@ -76,7 +76,7 @@ impl Sources {
     }
 
     /// Sources that share their texts with other versions.
-    pub fn from_texts(root: impl Into<String>, files: BTreeMap<String, SourceText>) -> Self {
+    pub fn from_texts(root: impl Into<String>, files: SourceFiles) -> Self {
         Self { root: root.into(), files, ..Self::default() }
     }
 

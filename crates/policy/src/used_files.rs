@@ -16,7 +16,7 @@ impl Sources {
         };
         let read_file = |name: &Path| find_text(name).map(ToString::to_string).ok_or(io::ErrorKind::NotFound.into());
         let Ok(loaded) = Self::load_by_keys(root, read_file) else { return self.clone() };
-        let names = loaded.files.into_keys().chain(loaded.read_errors.into_keys());
+        let names = loaded.files.keys().cloned().chain(loaded.read_errors.into_keys());
         let files = names.filter_map(|name| find_text(name.as_ref()).map(|text| (name, text.clone())));
         Self::from_texts(loaded.root, files.collect())
     }

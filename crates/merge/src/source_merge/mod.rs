@@ -68,7 +68,7 @@ pub fn merge_with_local_precedence(
     MergeVersions { base, local, deployed }: MergeVersions<&Sources>,
 ) -> (Merge<Sources>, Vec<Conflict>) {
     let (mut conflicts, mut unresolved) = (Vec::new(), Vec::new());
-    let (versions, mut files) = (align_files([base, local, deployed]).collect_vec(), BTreeMap::new());
+    let (versions, mut files) = (align_files([base, local, deployed]).collect_vec(), Vec::new());
     for &FileVersions { name, texts } in &versions {
         let file = name.unwrap_or(&local.root);
         let text = match (merge_value(texts), texts) {
@@ -80,7 +80,8 @@ pub fn merge_with_local_precedence(
                 conflicts.extend(merge.conflicts);
                 Some(merge.result)
             }
-            (Some(text), _) if !files.contains_key(file) => text.cloned(),
+            // The root comes first, and only its name can occur twice.
+            (Some(text), _) if files.first().is_none_or(|(root, _)| root != file) => text.cloned(),
             _ => {
                 let [_, local, deployed] = texts.map(|text| Some(Excerpt::from_offset(text?, 0)));
                 conflicts.push(Conflict { file: file.to_owned(), local, deployed });
@@ -89,7 +90,7 @@ pub fn merge_with_local_precedence(
         };
         files.extend(text.map(|text| (file.to_owned(), text)));
     }
-    let mut result = Sources::from_texts(&local.root, files);
+    let mut result = Sources::from_texts(&local.root, files.into_iter().collect());
     if result != *local && result != *deployed {
         conflicts.extend(restore_used_files(&mut result, [base, local, deployed], &versions));
     }
@@ -142,9 +143,12 @@ pub fn find_invalid_file<'a>(local: &'a Sources, conflicts: &'a [Conflict]) -> O
 /// the first side may have renamed the file.
 fn restore_used_files(merged: &mut Sources, policies: [&Sources; 3], versions: &[FileVersions<3>]) -> Vec<Conflict> {
     let mut removed = BTreeMap::from_iter(versions.iter().filter_map(|file| {
-        let name = file.name.filter(|name| !merged.files.contains_key(*name))?;
+        let name = file.name.filter(|name| file.texts.contains(&None) && !merged.files.contains_key(*name))?;
         Some((name, file.texts[LOCAL].or(file.texts[DEPLOYED])?))
     }));
+    if removed.is_empty() {
+        return Vec::new();
+    }
     merged.files.extend(removed.iter().map(|(&name, &text)| (name.to_owned(), text.clone())));
     for name in merged.list_unused_files(removed.keys().copied().collect()) {
         merged.files.remove(name);

@@ -149,7 +149,7 @@ fn policy_at_the_limits_on_files_and_prefixes_compiles() {
         format!("deny route.hops > {} and prefix in prefixes(\"{}.txt\")\n", rule % 8, rule % (MAX_FILE_COUNT - 1))
     };
     files.insert("main.mr".to_owned(), build_filter("", &(0..200_000).map(build_rule).join("")).into());
-    let mut sources = Sources::from_texts("main.mr", files);
+    let mut sources = Sources::from_texts("main.mr", files.into());
     compile(&sources).unwrap();
     sources.files.get_mut("0.txt").unwrap().push_str("::/0");
     assert_error(&sources, "more than 20000000 prefixes");

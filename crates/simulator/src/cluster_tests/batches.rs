@@ -103,7 +103,7 @@ fn an_edit_that_times_out_before_its_merge_is_still_proved() {
     for (name, step, state) in [("Tie", "keep", VerdictState::Rejected), ("hops", "add 1", VerdictState::Refused)] {
         let mut policy = add_definitions(&cluster.leader.state.get_committed_policy().unwrap(), &[]).unwrap();
         let text = format!("policy {name} = distance(max = 99) {{ originate 0  extend {step} }}");
-        policy.files = [(policy.root.clone(), text.into())].into();
+        policy.files = [(policy.root.clone(), text.into())].into_iter().collect();
         let request = RolloutRequest {
             request_id: name.to_owned(),
             policy: Some(policy),
