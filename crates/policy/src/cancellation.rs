@@ -57,9 +57,15 @@ impl Cancellation {
         }
     }
 
-    /// Sets the flag. It cannot be cleared.
+    /// Sets the flag.
     pub fn cancel(&self) {
         self.is_cancelled.store(true, Ordering::Relaxed);
+    }
+
+    /// Clears the flag and ends the throttling, for the next computation. The last one must have ended on all threads.
+    pub fn reset(&self) {
+        self.is_cancelled.store(false, Ordering::Relaxed);
+        self.throttle_end_time.store(0, Ordering::Relaxed);
     }
 
     /// Whether [`Self::cancel`] has been called.

@@ -26,6 +26,8 @@ const REPETITION_NICE_INCREMENT: i32 = 10;
 const IDLE_NICE_INCREMENT: i32 = 19;
 /// For this long after its start, a verdict gets the cores of the tasks that it overtakes.
 const THROTTLE_DURATION: Duration = Duration::from_millis(250);
+/// The pools of one kind that wait for a task: for a small verdict, and for two long ones that it overtakes.
+const MAX_IDLE_POOL_COUNT: usize = 3;
 /// Routing takes a step at least this often, in which it releases the states of past reads.
 const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -37,7 +39,8 @@ pub(super) struct Compute {
     thread_count: usize,
     /// The threads that the slices of one job may use together on this machine.
     max_thread_count: usize,
-    idle_threads: BTreeMap<PoolKey, TaskThreads>,
+    /// New threads would have an empty heap, and take a page fault for each page that a task allocates.
+    idle_threads: BTreeMap<PoolKey, Vec<TaskThreads>>,
     runner: Arc<TaskRunner>,
     running_tasks: BTreeMap<TaskId, (PoolKey, TaskThreads)>,
     /// The verdict that started last.
@@ -98,9 +101,8 @@ impl Compute {
             if matches!(pool, Pool::Job | Pool::Repetition) { job_thread_count } else { 1 },
             task.request.is_idle,
         );
-        let threads = self.idle_threads.remove(&key).unwrap_or_else(|| Self::start_threads(key));
-        // Their last task may have ended while it was throttled.
-        threads.cancellation.throttle_for(Duration::ZERO);
+        let threads = self.idle_threads.entry(key).or_default().pop().unwrap_or_else(|| Self::start_threads(key));
+        threads.cancellation.reset();
         let (runner, inputs, cancellation) = (self.runner.clone(), self.inputs.clone(), threads.cancellation.clone());
         threads.threads.spawn(move || {
             // Any other process may rightly starve a background task.
@@ -111,7 +113,7 @@ impl Compute {
             drop(guard);
             // An idle-priority task mostly waits, and no client waits for it.
             let seconds = if pool == Pool::Background { timer.stop_and_discard() } else { timer.stop_and_record() };
-            tracing::debug!(?id, seconds, error = ?result.as_ref().err(), "finished a task");
+            tracing::debug!(?id, ?pool, seconds, error = ?result.as_ref().err(), "finished a task");
             if let Err(JobError::Mismatch(mismatch)) = &result {
                 METRICS.recheck_mismatches.inc();
                 tracing::error!(mismatch, "a recheck failed");
@@ -133,13 +135,16 @@ impl Compute {
         }
     }
 
-    /// Keeps the threads of task `id` for the next one, unless their flag is set.
+    /// Keeps the threads of task `id` for the next one.
     pub(super) fn finish_task(&mut self, id: TaskId) {
         let finished = self.running_tasks.remove(&id);
         if self.newest_verdict == Some(id) {
             self.throttle_tasks(Duration::ZERO);
         }
-        self.idle_threads.extend(finished.filter(|(_, threads)| !threads.cancellation.is_cancelled()));
+        if let Some((key, threads)) = finished {
+            let idle = self.idle_threads.entry(key).or_default();
+            idle.extend((idle.len() < MAX_IDLE_POOL_COUNT).then_some(threads));
+        }
     }
 
     fn start_threads((pool, thread_count, is_idle): PoolKey) -> TaskThreads {
