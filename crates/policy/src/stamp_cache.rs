@@ -8,6 +8,7 @@ use std::hash::Hash;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, SystemTime};
 
@@ -54,8 +55,9 @@ pub struct StampCache<K, V> {
     latest_change_time: i64,
     /// The most recently used come first.
     stored: IndexMap<Key<K>, V>,
-    /// Each key that was looked up, and its value if that is new.
-    used: Mutex<Vec<(Key<K>, Option<V>)>>,
+    /// Whether each of `stored` was looked up.
+    is_used: Vec<AtomicBool>,
+    added: Mutex<Vec<(Key<K>, V)>>,
 }
 
 impl<K: Eq + Hash + Serialize + DeserializeOwned, V: Clone + Serialize + DeserializeOwned> StampCache<K, V> {
@@ -64,8 +66,9 @@ impl<K: Eq + Hash + Serialize + DeserializeOwned, V: Clone + Serialize + Deseria
         let stored = fs::read(path).ok().and_then(|bytes| postcard::from_bytes::<(FileStamp, _)>(&bytes).ok());
         let stored = stored.filter(|(writer, _)| Some(*writer) == executable).map(|(_, values)| values);
         let latest = (now - TIMESTAMP_GRANULARITY).duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let (stored, used) = (stored.unwrap_or_default(), Mutex::default());
-        Self { path: path.into(), executable, latest_change_time: latest.as_secs() as i64, stored, used }
+        let (stored, added): (IndexMap<_, _>, _) = (stored.unwrap_or_default(), Mutex::default());
+        let is_used = stored.iter().map(|_| AtomicBool::default()).collect();
+        Self { path: path.into(), executable, latest_change_time: latest.as_secs() as i64, stored, is_used, added }
     }
 
     /// Returns the stored value, or calls `compute`, which must read only the files and directories at `paths`.
@@ -73,15 +76,14 @@ impl<K: Eq + Hash + Serialize + DeserializeOwned, V: Clone + Serialize + Deseria
         let read_stamps = || paths.iter().map(|path| self.read_stamp(path)).collect::<Option<_>>();
         let Some(stamps) = read_stamps() else { return compute() };
         let key = (stamps, kind);
-        let (value, is_new) = match self.stored.get(&key) {
-            Some(value) => (value.clone(), false),
-            None => (compute()?, true),
-        };
-        if is_new && read_stamps().as_ref() != Some(&key.0) {
-            return Ok(value);
+        if let Some((index, _, value)) = self.stored.get_full(&key) {
+            self.is_used[index].store(true, Relaxed);
+            return Ok(value.clone());
         }
-        let entry = (key, is_new.then(|| value.clone()));
-        self.used.lock().unwrap_or_else(PoisonError::into_inner).push(entry);
+        let value = compute()?;
+        if read_stamps().as_ref() == Some(&key.0) {
+            self.added.lock().unwrap_or_else(PoisonError::into_inner).push((key, value.clone()));
+        }
         Ok(value)
     }
 
@@ -101,15 +103,17 @@ impl<K: Eq + Hash + Serialize + DeserializeOwned, V: Clone + Serialize + Deseria
     }
 
     fn write_file(self) -> io::Result<()> {
-        let used = self.used.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let added = self.added.into_inner().unwrap_or_else(PoisonError::into_inner);
         let (Some(executable), Some(directory)) = (self.executable, self.path.parent()) else { return Ok(()) };
-        if used.iter().all(|(_, value)| value.is_none()) {
+        if added.is_empty() {
             return Ok(());
         }
         let mut values = IndexMap::default();
-        values.extend(used.iter().map(|(key, value)| (key, value.as_ref().unwrap_or_else(|| &self.stored[key]))));
+        values.extend(added.iter().map(|(key, value)| (key, value)));
+        values.extend(self.stored.iter().zip(&self.is_used).filter(|entry| entry.1.load(Relaxed)).map(|entry| entry.0));
+        let capacity = MIN_CAPACITY.max(CAPACITY_FACTOR * values.len());
         values.extend(&self.stored);
-        values.truncate(MIN_CAPACITY.max(CAPACITY_FACTOR * used.len()));
+        values.truncate(capacity);
         fs::create_dir_all(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         file.write_all(&postcard::to_stdvec(&(executable, values)).map_err(io::Error::other)?)?;

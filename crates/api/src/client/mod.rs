@@ -21,6 +21,7 @@ use session::Session;
 use std::{
     fs::File,
     io::{Seek, Write},
+    pin::pin,
     time::Duration,
 };
 
@@ -62,6 +63,17 @@ impl Client {
     /// Returns the timer that limits the requests.
     pub fn get_timer(&self) -> &CommandTimer {
         &self.timer
+    }
+
+    /// Calls `prepare` on another thread, and meanwhile connects to the leader, which saves the next request two round trips.
+    pub fn connect_during<T: Send>(&self, prepare: impl FnOnce() -> T + Send) -> T {
+        let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(move || (prepare(), drop(sender)).0);
+            let connect = pin!(self.session.cache_leader(self.start_timer().get_deadline()));
+            drop(self.runtime.block_on(futures_util::future::select(connect, receiver)));
+            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        })
     }
 
     /// Returns the state of the cluster.

@@ -114,6 +114,12 @@ impl Session {
         }
     }
 
+    /// Finds the leader for the next request, which repeats the search after a failure.
+    pub(super) async fn cache_leader(&self, deadline: Instant) {
+        let leader = self.take_leader(deadline).await.ok();
+        *self.cached_leader.lock().await = leader;
+    }
+
     async fn take_leader(&self, deadline: Instant) -> ApiResult<Leader> {
         let cached_leader = self.cached_leader.lock().await.take();
         match cached_leader {

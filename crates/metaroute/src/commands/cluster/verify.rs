@@ -39,8 +39,11 @@ impl Arguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         self.gate.report.report_verdict(output, || {
             let (start, mut timings) = (Instant::now(), Timings::default());
+            let read = || self.base.read_submission(&self.cluster, Some(&self.policy), self.network.as_deref());
+            // An error in the files precedes one in the settings of the cluster.
+            let client = self.cluster.connect("Verify");
             let Submission { policy, network, base } =
-                self.base.read_submission(&self.cluster, Some(&self.policy), self.network.as_deref())?;
+                client.as_ref().map_or_else(|_| read(), |client| client.connect_during(read))?;
             let request = VerifyRequest {
                 policy,
                 network,
@@ -54,7 +57,9 @@ impl Arguments {
                 ..VerifyRequest::default()
             };
             timings.add_stages("client: read the files", start, &Timings::default());
-            let (start, verdict) = (Instant::now(), self.cluster.connect("Verify")?.verify_policy(&request)?);
+            let (start, verdict) = (Instant::now(), client?.verify_policy(&request)?);
+            // The process is about to exit, which frees the files of a large policy faster.
+            std::mem::forget(request);
             timings.add_stages("client: send and receive", start, &verdict.timings);
             Ok(if self.timings { Verdict { timings, ..verdict } } else { verdict })
         })
