@@ -23,6 +23,10 @@ pub trait Context {
     fn select_rules(&self, _first_condition: &Condition) -> Option<RuleIndexes> {
         None
     }
+    /// The arm of a `match` that has `value`.
+    fn find_arm<'a>(&self, arms: &'a [(Value, Action)], value: Value) -> Option<&'a Action> {
+        arms.iter().find(|(pattern, _)| *pattern == value).map(|(_, arm)| arm)
+    }
 }
 
 /// The result of an origination or extension that yields no route.
@@ -145,8 +149,7 @@ impl Program {
                 run(branch.map_or(otherwise, |(_, action)| action))
             }
             Action::Match { operand, arms, default } => {
-                let subject = operand.evaluate(context);
-                let arm = arms.iter().find(|(pattern, _)| *pattern == subject).map(|(_, arm)| arm);
+                let arm = context.find_arm(arms, operand.evaluate(context));
                 run(arm.or(default.as_deref()).expect("a match covers every declared value of its attribute"))
             }
             Action::Steps(steps) => {

@@ -15,6 +15,8 @@ pub struct GuardIndex {
     policy: Arc<Policy>,
     /// By the address of the list's first condition, which `policy` keeps valid.
     lists: HashMap<usize, IndexedList>,
+    /// The index of the arm of each value, by the address of the arms of a long `match`.
+    arm_indexes: HashMap<usize, OnceLock<HashMap<Value, usize>>>,
 }
 
 /// Indexing a list takes about as long as this many scans of it, and most verdicts need fewer.
@@ -43,16 +45,21 @@ fn get_form(condition: &Condition) -> Form<'_, Condition> {
 
 impl GuardIndex {
     pub fn new(policy: &Arc<Policy>) -> Self {
-        let (program, mut index) = (&policy.program, Self { policy: policy.clone(), lists: HashMap::default() });
+        let (program, (lists, arm_indexes)) = (&policy.program, Default::default());
+        let mut index = Self { policy: policy.clone(), lists, arm_indexes };
         if program.denials.len() >= MIN_INDEXED_COUNT {
             index.add_list(&program.denials[0].condition, None);
         }
         let actions = program.components.iter().flat_map(|component| [&component.originate, &component.extend]);
         for action in actions.flat_map(Action::list_descendants) {
-            if let Action::If { branches, .. } = action
-                && branches.len() >= MIN_INDEXED_COUNT
-            {
-                index.add_list(&branches[0].0, Some(branches.clone()));
+            match action {
+                Action::If { branches, .. } if branches.len() >= MIN_INDEXED_COUNT => {
+                    index.add_list(&branches[0].0, Some(branches.clone()));
+                }
+                Action::Match { arms, .. } if arms.len() >= MIN_INDEXED_COUNT => {
+                    index.arm_indexes.insert(arms.as_ptr().addr(), OnceLock::new());
+                }
+                _ => {}
             }
         }
         index
@@ -87,6 +94,12 @@ impl<C: Context> Context for (&GuardIndex, &C) {
 
     fn get_symbol(&self, symbol: Value) -> Option<&str> {
         self.1.get_symbol(symbol)
+    }
+
+    fn find_arm<'a>(&self, arms: &'a [(Value, Action)], value: Value) -> Option<&'a Action> {
+        let Some(indexes) = self.0.arm_indexes.get(&arms.as_ptr().addr()) else { return self.1.find_arm(arms, value) };
+        let indexes = indexes.get_or_init(|| arms.iter().map(|&(pattern, _)| pattern).zip(0..).collect());
+        indexes.get(&value).map(|&index| &arms[index].1)
     }
 
     fn select_rules(&self, first_condition: &Condition) -> Option<RuleIndexes> {
