@@ -173,6 +173,8 @@ impl Leader {
                 self.probe_if_unreachable(id);
             }
             Input::AttestersRequired(workers) => self.directives.recipients.extend(workers),
+            // The plan of a job is of a confirmed snapshot, and its result is right under any leader.
+            Input::Request(id, request @ Request::RunJob { .. }) => self.answer_request(id, request),
             Input::Request(id, request) => self.unconfirmed.push((id, request)),
             Input::CancelRequest(id) => self.cancel_request(id),
         }
@@ -247,10 +249,12 @@ impl Leader {
 
     fn handle_confirmation(&mut self) {
         self.directives.recipients.extend(self.registry.finish_confirmation());
-        for (id, request) in self.confirming.take().into_iter().flatten() {
-            if let Some(result) = self.start_request(id, request).transpose() {
-                self.send_response(id, result);
-            }
+        self.confirming.take().into_iter().flatten().for_each(|(id, request)| self.answer_request(id, request));
+    }
+
+    fn answer_request(&mut self, id: RequestId, request: Request) {
+        if let Some(result) = self.start_request(id, request).transpose() {
+            self.send_response(id, result);
         }
     }
 
@@ -313,7 +317,9 @@ impl Leader {
         }
         self.registry.get_status(worker).inspect(|status| self.scheduler.handle_status(worker, status));
         self.directives.set_waiting(worker, !has_quorum);
-        self.has_changes |= kind != StatusKind::Repeated;
+        // The next tick is soon enough for a standby.
+        self.has_changes |=
+            kind == StatusKind::First || (kind == StatusKind::Changed && self.busy_workers.contains(&worker));
         if kind == StatusKind::First {
             self.next_confirmation_time = self.now;
         }

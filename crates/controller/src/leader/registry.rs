@@ -32,7 +32,7 @@ struct Contact {
 pub(super) enum StatusKind {
     /// A newer one is known, or its process may have ended.
     Outdated,
-    /// It only shows that the worker still runs.
+    /// It only shows that the worker still runs, or what it has attested.
     Repeated,
     Changed,
     /// It is the first one of an incarnation.
@@ -92,8 +92,9 @@ impl Registry {
             }
             Some(old) => {
                 (contact.confirmed_claim, contact.restart_times) = (old.confirmed_claim, old.restart_times);
-                let WorkerStatus { sequence, send_time, .. } = contact.status;
-                let is_repeated = was_heard && contact.status == WorkerStatus { sequence, send_time, ..old.status };
+                let WorkerStatus { sequence, send_time, stored_confirmed, .. } = contact.status;
+                let repeated = WorkerStatus { sequence, send_time, stored_confirmed, ..old.status };
+                let is_repeated = was_heard && contact.status == repeated;
                 if is_repeated { StatusKind::Repeated } else { StatusKind::Changed }
             }
         };
