@@ -36,7 +36,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         assertions,
         overrides: Default::default(),
     };
-    let (executor, base_evaluator) = (Executor::new(), BaseEvaluator::default());
+    let executor = Executor::new();
     println!("model ms  converge ms  compare ms    rest ms     bytes  merge ms  finish ms     routes  policy");
     for path in policies {
         let job = Job { policy: Arc::new(Sources::load(Path::new(path))?), task: task.clone() };
@@ -50,7 +50,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let mut output = output?;
         let bytes = postcard::to_stdvec(&output.clone().omit_repeated_parts(Slice { index: 1, count: 2 }))?;
         let (mut explained, start) = (output.clone(), Instant::now());
-        explained.explain_changes([&base, &job.policy], [&state.network; 2], &base_evaluator)?;
+        explained.explain_changes(|| CauseFinder::compile([&base, &job.policy], [&state.network; 2]))?;
         let (report, finish_time) = (explained.finish(&job, &state.network)?, start.elapsed());
         let start = Instant::now();
         output.merge(postcard::from_bytes(&bytes)?)?;

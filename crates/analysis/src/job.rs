@@ -1,7 +1,7 @@
 //! Jobs, their division into slices, and the merging of the slices' outputs.
 
 use crate::comparison::ComparisonOutput;
-use crate::diff::DiffRows;
+use crate::diff::{CauseFinder, DiffRows};
 use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
 use crate::sweep::{SweepOutput, count_sweep_slices, merge_option};
@@ -76,6 +76,16 @@ impl Job {
             }
         };
         Slice::list_all(count.max(1) as u32)
+    }
+
+    pub fn assertions_mut(&mut self) -> Option<&mut Assertions> {
+        match &mut self.task {
+            Task::DryRun { assertions, .. }
+            | Task::Sweep { assertions, .. }
+            | Task::Audit { assertions, .. }
+            | Task::WarmUp { assertions } => Some(assertions),
+            Task::Explain(_) | Task::FullDiff { .. } | Task::Recheck(_) => None,
+        }
     }
 
     /// Returns the policy, then the base policy if there is one.
@@ -173,7 +183,7 @@ impl JobOutput {
     /// As [`Self::finish`], for slices whose base ran on `base_network`.
     pub fn finish_against(mut self, job: &Job, network: &Network, base_network: &Network) -> Result<JobReport> {
         if let Task::DryRun { base: Some(base), .. } = &job.task {
-            self.explain_changes([base, &job.policy], [base_network, network], &Default::default())?;
+            self.explain_changes(|| CauseFinder::compile([base, &job.policy], [base_network, network]))?;
         }
         Ok(match (*self.0, &job.task) {
             (TaskOutput::DryRun(mut output), Task::DryRun { assertions, sweep, .. }) => {

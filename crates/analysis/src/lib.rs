@@ -36,7 +36,7 @@ pub use assertions::Assertions;
 pub use base_cache::Retention;
 pub use cache::mark_background_thread;
 pub use comparison::{Base, Comparison, ComparisonOutput, compare_simulations, compute_link_loads};
-pub use diff::{BaseEvaluator, DIFF_CSV_HEADER, DiffRows};
+pub use diff::{CauseFinder, DIFF_CSV_HEADER, DiffRows};
 pub use dry_run::{BaseVersion, DryRun, validate_new_assertions};
 pub use error::AnalysisError;
 pub use executor::{Executor, NetworkState};

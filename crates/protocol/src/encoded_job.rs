@@ -11,15 +11,17 @@ use crate::{Blob, BlobId, BlobStore, CompiledReference, MAX_DIRECT_LENGTH, Patch
 /// Its length is bounded, and cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EncodedJob {
-    /// A `Job` whose sources are empty.
+    /// A `Job` whose sources and assertions are empty.
     contents: BlobId,
+    /// Consecutive jobs differ in their other contents far more often, and workers keep the blobs of the last one.
+    assertions: Option<BlobId>,
     /// One for each of [`Job::sources_mut`].
     pub source_ids: Vec<BlobId>,
     /// For a job about an edit: the deployed policy, and those of the job. Workers already have the policy of any other job.
     pub compiled: Vec<CompiledReference>,
     /// Each gives a blob that the job needs, from a deployed one.
     pub patches: Vec<PatchReference>,
-    /// The small ones among `contents` and the patches.
+    /// The small ones among `contents`, `assertions` and the patches.
     pub inline_blobs: Vec<Blob>,
 }
 
@@ -32,10 +34,13 @@ impl EncodedJob {
             _ => blobs.insert(Blob::from_arc(sources)),
         };
         let source_ids: Vec<_> = job.sources_mut().map(std::mem::take).map(insert_sources).collect();
-        let contents = blobs.insert(Blob::encode(job));
+        let mut remainder = job.clone();
+        let assertions = remainder.assertions_mut().map(|value| blobs.insert(Blob::encode(&std::mem::take(value))));
+        let contents = blobs.insert(Blob::encode(&remainder));
         let (compiled, patches, inline_blobs) = Default::default();
-        let mut encoded = Self { contents, source_ids: source_ids.clone(), compiled, patches, inline_blobs };
-        encoded.inline_blob(contents, blobs);
+        let mut encoded =
+            Self { contents, assertions, source_ids: source_ids.clone(), compiled, patches, inline_blobs };
+        assertions.into_iter().chain([contents]).for_each(|id| encoded.inline_blob(id, blobs));
         let deployed = deployed.map(|&(id, _)| id);
         if source_ids.iter().all(|&id| Some(id) == deployed) {
             return encoded;
@@ -71,13 +76,16 @@ impl EncodedJob {
     /// Lists the blobs that decoding needs.
     pub fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
         let compiled = self.compiled.iter().map(|reference| reference.compiled);
-        self.source_ids.iter().copied().chain(compiled).chain([self.contents])
+        self.source_ids.iter().copied().chain(compiled).chain(self.assertions).chain([self.contents])
     }
 
     pub fn decode(&self, blobs: &BlobStore) -> anyhow::Result<Job> {
         let mut job: Job = blobs.decode(self.contents)?;
         for (sources, &id) in job.sources_mut().zip(&self.source_ids) {
             *sources = blobs.decode_arc(id)?;
+        }
+        if let Some((assertions, id)) = job.assertions_mut().zip(self.assertions) {
+            *assertions = blobs.decode(id)?;
         }
         Ok(job)
     }

@@ -30,36 +30,33 @@ enum Cause {
     Unknown,
 }
 
-/// Keeps the evaluator of the last base, with the index of its rules.
-#[derive(Default)]
-pub struct BaseEvaluator(Mutex<Option<Arc<PathEvaluator>>>);
-
-impl std::fmt::Debug for BaseEvaluator {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("BaseEvaluator").finish_non_exhaustive()
-    }
-}
-
-impl BaseEvaluator {
-    fn load(&self, sources: &Sources, network: &Network) -> Result<Arc<PathEvaluator>> {
-        let lock = || self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let cached = lock().clone();
-        match cached.filter(|base| base.network.shares_state_with(network) && base.policy.sources == *sources) {
-            Some(base) => Ok(base),
-            None => {
-                let base = Arc::new(PathEvaluator::bind(compile_policy(sources)?, network, None)?);
-                Ok(lock().insert(base).clone())
-            }
-        }
-    }
+/// Returns the evaluator of a base. The last one is kept with the index of its rules, and concurrent callers share it.
+fn load_base_evaluator(sources: &Sources, network: &Network) -> Result<Arc<PathEvaluator>> {
+    static LAST: Mutex<Option<Arc<PathEvaluator>>> = Mutex::new(None);
+    let mut last = LAST.lock().unwrap_or_else(PoisonError::into_inner);
+    let policy = match last.as_ref().filter(|last| last.policy.sources == *sources) {
+        Some(last) if last.network.shares_state_with(network) => return Ok(last.clone()),
+        Some(last) => last.policy.clone(),
+        None => compile_policy(sources)?,
+    };
+    let evaluator = PathEvaluator::bind(policy, network, last.as_deref())?;
+    Ok(last.insert(evaluator.into()).clone())
 }
 
 fn compile_policy(sources: &Sources) -> Result<Arc<Policy>> {
     compile(sources).map(Arc::new).map_err(AnalysisError::from_input)
 }
 
-pub(crate) struct CauseFinder {
+/// The reference evaluators of a base and of a change.
+#[derive(Clone)]
+pub struct CauseFinder {
     evaluators: [Arc<PathEvaluator>; 2],
+}
+
+impl std::fmt::Debug for CauseFinder {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("CauseFinder").finish_non_exhaustive()
+    }
 }
 
 impl CauseFinder {
@@ -68,8 +65,9 @@ impl CauseFinder {
         Self { evaluators }
     }
 
-    pub(crate) fn compile(policies: [&Sources; 2], networks: [&Network; 2], cache: &BaseEvaluator) -> Result<Self> {
-        let base = cache.load(policies[OLD], networks[OLD])?;
+    /// Each array has the base, then the change.
+    pub fn compile(policies: [&Sources; 2], networks: [&Network; 2]) -> Result<Self> {
+        let base = load_base_evaluator(policies[OLD], networks[OLD])?;
         let changed = PathEvaluator::bind(compile_policy(policies[NEW])?, networks[NEW], Some(&base))?;
         Ok(Self::new([base, changed.into()]))
     }

@@ -2,14 +2,13 @@
 
 use crate::assertions::list_claim_findings;
 use crate::comparison::ComparisonOutput;
-use crate::diff::{BaseEvaluator, CauseFinder};
+use crate::diff::CauseFinder;
 use crate::error::Result;
 use crate::gate::{StateFinding, Subject, format_count, merge_findings, summarize_names};
 use crate::{AssertionResult, Assertions, DryRunReport, FindingKind, PhaseReport, StateComparison, UndecidedAssertion};
 use itertools::Itertools;
 use metaroute_engine::Totals;
 use metaroute_network::{Network, Rate, to_mbps};
-use metaroute_policy::Sources;
 use metaroute_report::format_rate;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -59,15 +58,10 @@ impl crate::JobOutput {
         self
     }
 
-    /// Finds the causes of the changes in the merged output of a dry run. Each array has the base, then the change.
-    pub fn explain_changes(
-        &mut self,
-        policies: [&Sources; 2],
-        networks: [&Network; 2],
-        cache: &BaseEvaluator,
-    ) -> Result<()> {
+    /// Finds the causes of the changes in the merged output of a dry run, if any lacks one.
+    pub fn explain_changes(&mut self, create_finder: impl FnOnce() -> Result<CauseFinder>) -> Result<()> {
         let crate::job::TaskOutput::DryRun(output) = &mut *self.0 else { return Ok(()) };
-        output.explain_changes(|| CauseFinder::compile(policies, networks, cache))
+        output.explain_changes(create_finder)
     }
 
     /// Returns the load of each link direction that carries traffic in phase 0. Only a dry run has loads.

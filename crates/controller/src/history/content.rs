@@ -6,12 +6,24 @@ use std::sync::LazyLock;
 
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, BlobId, Bytes, NodePatch, encode_value};
-use quick_cache::sync::Cache;
+use quick_cache::{Weighter, sync::Cache};
 
-use super::HistoryReader;
+use super::{CACHED_BASE_COUNT, HistoryReader};
 
-/// The edits of a burst have a few bases in common.
-static RECENT_CONTENTS: LazyLock<Cache<BlobId, Blob>> = LazyLock::new(|| Cache::new(2));
+/// Each blob has the number of bytes that it did not share with the committed version when it was read.
+static RECENT_CONTENTS: LazyLock<Cache<BlobId, (Blob, u64), UnsharedBytes>> =
+    LazyLock::new(|| Cache::with_weighter(CACHED_BASE_COUNT, CACHE_CAPACITY_BYTES, UnsharedBytes));
+const CACHE_CAPACITY_BYTES: u64 = 256 << 20;
+
+/// Gives the cache room for at least two blobs, and for at most [`CACHED_BASE_COUNT`].
+#[derive(Clone)]
+struct UnsharedBytes;
+
+impl Weighter<BlobId, (Blob, u64)> for UnsharedBytes {
+    fn weight(&self, _: &BlobId, &(_, byte_count): &(Blob, u64)) -> u64 {
+        byte_count.clamp(CACHE_CAPACITY_BYTES / CACHED_BASE_COUNT as u64, CACHE_CAPACITY_BYTES / 2)
+    }
+}
 
 /// Bounds the records that the read of one node takes.
 const MAX_PATCH_CHAIN_LENGTH: usize = 32;
@@ -37,12 +49,17 @@ impl HistoryReader<'_> {
             return Ok(blob);
         }
         let create_error = || ApiError::internal(format!("the archive has no intact copy of blob {id:?}"));
-        RECENT_CONTENTS.get_or_insert_with(&id, || self.read_chunks(id)?.ok_or_else(create_error))
+        RECENT_CONTENTS.get_or_insert_with(&id, || self.read_chunks(id)?.ok_or_else(create_error)).map(|(blob, _)| blob)
     }
 
-    fn read_chunks(&self, id: BlobId) -> ApiResult<Option<Blob>> {
-        let mut result = Ok(());
-        let mut read_chunk = |id| Some(self.read_node(id).map_err(|error| result = Err(error)).ok()??.0);
+    /// Also returns the number of bytes that it has read.
+    fn read_chunks(&self, id: BlobId) -> ApiResult<Option<(Blob, u64)>> {
+        let (mut result, mut byte_count) = (Ok(()), 0);
+        let mut read_chunk = |id| {
+            let (bytes, _) = self.read_node(id).map_err(|error| result = Err(error)).ok()??;
+            byte_count += bytes.len() as u64;
+            Some(bytes)
+        };
         let blob = match self.read_bytes(&format_chunk_list_key(id))? {
             Some(list) => {
                 let chunk_ids: Vec<BlobId> = postcard::from_bytes(&list).map_err(ApiError::internal)?;
@@ -51,7 +68,7 @@ impl HistoryReader<'_> {
             }
             None => Blob::assemble_nodes(id, &self.list_committed_blobs(), |node, _| read_chunk(node)),
         };
-        result.map(|()| blob)
+        result.map(|()| blob.zip(Some(byte_count)))
     }
 
     /// Returns the own bytes of node `id`, and the number of patches that gave them.
@@ -178,7 +195,7 @@ mod tests {
         let patch_counts = blobs.iter().map(|blob| history.read_node(blob.id()).unwrap().unwrap().1);
         assert_eq!(patch_counts.max(), Some(MAX_PATCH_CHAIN_LENGTH));
         for blob in blobs {
-            assert_eq!(history.read_chunks(blob.id()), Ok(Some(blob)));
+            assert_eq!(history.read_chunks(blob.id()).unwrap().unwrap().0, blob);
         }
     }
 }

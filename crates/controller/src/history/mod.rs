@@ -4,10 +4,13 @@ mod change_index;
 mod content;
 mod records;
 
+use std::sync::{Arc, LazyLock};
+
 pub use change_index::ChangeIndex;
 pub(crate) use change_index::LastChanges;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, Bytes, SharedValue, VersionRecord};
+use quick_cache::sync::Cache;
 pub use records::StoredVersion;
 pub(crate) use records::VersionIdentity;
 pub(crate) use records::{EditRecord, PartEdit, PartKind, VersionSummary, format_edit_key, format_inventory_key};
@@ -15,6 +18,12 @@ use serde::de::DeserializeOwned;
 
 use crate::leader::Environment;
 use crate::state::{State, decode_json, format_version_key};
+
+/// The number of bases that stay decoded. Each edit of a burst may have its own.
+const CACHED_BASE_COUNT: usize = 24;
+
+/// By their stored form. A record has the result of each assertion, and every verdict reads several records.
+static RECENT_VERSIONS: LazyLock<Cache<Bytes, Arc<StoredVersion>>> = LazyLock::new(|| Cache::new(CACHED_BASE_COUNT));
 
 /// Reads versions. Every method blocks on the disk.
 #[derive(Clone, Copy)]
@@ -32,8 +41,13 @@ impl HistoryReader<'_> {
         self.read_bytes(key)?.as_deref().map(decode_json).transpose()
     }
 
-    pub(crate) fn read_version(&self, version: u64) -> ApiResult<StoredVersion> {
-        let record = self.read_json(&format_version_key(version))?;
+    pub(crate) fn find_version(&self, version: u64) -> ApiResult<Option<Arc<StoredVersion>>> {
+        let decode = |bytes: Bytes| RECENT_VERSIONS.get_or_insert_with(&bytes, || decode_json(&bytes).map(Arc::new));
+        self.read_bytes(&format_version_key(version))?.map(decode).transpose()
+    }
+
+    pub(crate) fn read_version(&self, version: u64) -> ApiResult<Arc<StoredVersion>> {
+        let record = self.find_version(version)?;
         record.ok_or_else(|| ApiError::bad_input(format!("version {version} is not in the history")))
     }
 

@@ -41,6 +41,10 @@ pub(crate) struct VersionIdentity {
 }
 
 impl StoredVersion {
+    pub(crate) fn to_identity(&self) -> VersionIdentity {
+        VersionIdentity { version: self.version, time: self.time, source_hash: self.source_hash.clone() }
+    }
+
     pub(crate) fn to_summary(&self) -> VersionSummary {
         let subject = self.message.lines().next().map(str::to_owned);
         VersionSummary { version: self.version, author: self.author.clone(), subject }

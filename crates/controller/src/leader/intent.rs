@@ -1,10 +1,11 @@
 //! The intended network, and the jobs and verdicts that are based on it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use metaroute_analysis::{
-    Assertions, BaseEvaluator, Job, JobOutput, JobReport, Overrides, Slice, SweepQuery, Task, validate_new_assertions,
+    AnalysisError, Assertions, CauseFinder, Job, JobOutput, JobReport, Overrides, Slice, SweepQuery, Task,
+    validate_new_assertions,
 };
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{Event, EventScript, Network};
@@ -12,8 +13,12 @@ use metaroute_policy::Sources;
 use metaroute_protocol::{
     Blob, BlobId, BlobStore, EncodedJob, NetworkCache, NetworkReference, Placement, ShardId, Topology, Verdict,
 };
+use quick_cache::sync::Cache;
 
 use crate::state::State;
+
+/// By their text, which outlasts many intents.
+static STORED_ASSERTIONS: LazyLock<Cache<String, Assertions>> = LazyLock::new(|| Cache::new(2));
 
 /// The files plus the injected events, whichever workers are down, with the newest committed policy.
 #[derive(Clone, Debug)]
@@ -36,7 +41,6 @@ pub struct Intent {
     /// The blobs of both networks, and `deployed_sources`.
     pub(super) blobs: BlobStore,
     warnings: Vec<String>,
-    base_evaluator: Arc<BaseEvaluator>,
 }
 
 /// Slices of a job, with everything that workers need to run them.
@@ -46,6 +50,7 @@ pub struct JobPlan {
     pub(super) job: Job,
     /// Those policies, from which the causes of changed routes are found.
     policies: Vec<Arc<Sources>>,
+    cause_finder: Arc<OnceLock<Result<CauseFinder, AnalysisError>>>,
     pub encoded_job: EncodedJob,
     /// Every blob that the job needs.
     pub(super) blobs: BlobStore,
@@ -73,7 +78,6 @@ impl Intent {
             deployed_sources: Some((active.sources, policy)),
             blobs: state.blobs.select_blobs(active.network.list_blobs().chain([active.sources])),
             warnings: Vec::new(),
-            base_evaluator: Arc::default(),
         }))
     }
 
@@ -115,7 +119,6 @@ impl Intent {
             base_network: current.map(|current| current.network.clone()),
             deployed_sources: current.and_then(|current| current.deployed_sources.clone()),
             warnings: warning.into_iter().collect(),
-            base_evaluator: current.map(|current| current.base_evaluator.clone()).unwrap_or_default(),
             network,
             blobs,
         })
@@ -138,7 +141,8 @@ impl Intent {
     pub fn parse_assertions(&self, text: Option<&str>) -> ApiResult<Assertions> {
         match text {
             Some(text) => self.parse_new_assertions(text, &EventScript::default()),
-            None => Ok(Assertions::parse("assertions", &self.assertions)?),
+            None => Ok(STORED_ASSERTIONS
+                .get_or_insert_with(&self.assertions, || Assertions::parse("assertions", &self.assertions))?),
         }
     }
 
@@ -169,6 +173,7 @@ impl Intent {
             blobs,
             job,
             policies,
+            cause_finder: Arc::default(),
             intent: self.clone(),
         }
     }
@@ -191,15 +196,27 @@ impl Intent {
 }
 
 impl JobPlan {
-    /// Finds the causes of the changed routes in the merged output of the slices, unless it has them.
-    pub fn explain_changes(&self, output: &mut JobOutput) -> ApiResult<()> {
-        let (Intent { network, base_network, base_evaluator, .. }, [policy, base]) =
-            (&*self.intent, &self.policies[..])
-        else {
-            return Ok(());
+    /// Does the part of [`Self::explain_changes`] that needs no output, so that it can run beside the slices.
+    pub fn prepare_explanation(&self) {
+        // The explanation repeats any failure.
+        drop(metaroute_policy::catch_panic(|| self.load_cause_finder()));
+    }
+
+    fn load_cause_finder(&self) -> Option<Result<CauseFinder, AnalysisError>> {
+        let (Intent { network, base_network, .. }, [policy, base]) = (&*self.intent, &self.policies[..]) else {
+            return None;
         };
         let networks = [base_network.as_ref().unwrap_or(network), network];
-        Ok(metaroute_policy::catch_panic(|| output.explain_changes([base, policy], networks, base_evaluator))??)
+        Some(self.cause_finder.get_or_init(|| CauseFinder::compile([base, policy], networks)).clone())
+    }
+
+    /// Finds the causes of the changed routes in the merged output of the slices, unless it has them.
+    pub fn explain_changes(&self, output: &mut JobOutput) -> ApiResult<()> {
+        if self.policies.len() < 2 {
+            return Ok(());
+        }
+        let load_finder = || self.load_cause_finder().expect("the job has a base");
+        Ok(metaroute_policy::catch_panic(|| output.explain_changes(load_finder))??)
     }
 
     /// Builds the report from the merged output of the slices.

@@ -226,7 +226,7 @@ impl Leader {
             None if policy.is_some() => {
                 Ok(Verdict { policy_name: policy_name.clone().unwrap_or_default(), ..Verdict::default() })
             }
-            None => Ok(history.read_version(request.rollback_version.unwrap_or(newest))?.verdict),
+            None => Ok(history.read_version(request.rollback_version.unwrap_or(newest))?.verdict.clone()),
         }
     }
 }

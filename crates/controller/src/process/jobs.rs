@@ -3,7 +3,7 @@
 use super::{
     Controller,
     service::expect_variant,
-    snapshot::{ResolvedEdit, Snapshot},
+    snapshot::{MergeCheck, ResolvedEdit, Snapshot},
 };
 use crate::leader::{Intent, JobPlan, Request, Response};
 use crate::resolution::Edit;
@@ -75,7 +75,8 @@ impl Controller {
 /// Proves `policy`, and merges it into the version of `snapshot` if it has a base.
 fn resolve_policy(snapshot: &Snapshot, author: String, policy: Sources, base: Base) -> ApiResult<Arc<Sources>> {
     let edit = Edit { author, policy: Some(Arc::new(policy).into()), base, is_dry_run: true, ..Edit::default() };
-    let ResolvedEdit { policy, verdict, .. } = snapshot.resolve_edit(edit)?;
+    let ResolvedEdit { policy, verdict, merge_check, pin: _pin, .. } = snapshot.resolve_edit(edit)?;
+    let verdict = merge_check.map_or(Ok(None), MergeCheck::find_refusal)?.unwrap_or(verdict);
     match verdict.reason {
         Some(reason) => Err(ApiError::bad_input(format!("the policy is {}:\n{reason}", verdict.state))),
         None => Ok(policy),

@@ -145,7 +145,7 @@ impl ControlPlane for Service {
         let history = crate::history::HistoryReader { environment: &self.0, state: &self.0.get_state() };
         // The request itself reports a base that cannot be read.
         let earlier = version.filter(|&version| version < history.state.get_committed_version());
-        let blob = earlier.and_then(|version| history.read_policy(&history.read_version(version).ok()?).ok());
+        let blob = earlier.and_then(|version| history.read_policy(&*history.read_version(version).ok()?).ok());
         blob.or_else(|| history.state.get_committed_policy())
     }
 

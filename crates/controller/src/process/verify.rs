@@ -1,13 +1,16 @@
 //! `verify`: a dry run, and the log entry that archives its verdict.
 
-use super::{Controller, metrics::record_timings, snapshot::ResolvedEdit};
-use crate::leader::Intent;
+use super::snapshot::{MergeCheck, ResolvedEdit, Snapshot};
+use super::{Controller, metrics::record_timings};
+use crate::leader::{Intent, JobPlan};
 use crate::resolution::Edit;
 use crate::state::{Change, Command, compress_verdict};
+use futures_util::FutureExt;
 use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, run_computation};
-use metaroute_policy::{Timings, time_stage};
+use metaroute_policy::{CompilationPin, Timings, time_stage};
 use metaroute_protocol::{Timestamp, Verdict, VerdictState, VerifyRequest, generate_request_id};
 use std::{sync::Arc, time::Instant};
+use tokio::sync::oneshot;
 
 impl Controller {
     /// Returns the verdict of a dry run once it is durable.
@@ -36,51 +39,88 @@ impl Controller {
     }
 
     async fn compute_verdict(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
-        let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
         let (start, mut timings) = (Instant::now(), Timings::default());
         let (snapshot, author) = (self.fetch_snapshot().await?, caller.name.clone());
-        let plan_dry_run = move || {
-            let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
-            let file_warnings = Vec::from_iter(network.iter().flat_map(|network| network.list_file_warnings()));
-            let (policy, inventory) =
-                (policy.map(|policy| Arc::new(policy).into()), network.map(|network| Arc::new(network).into()));
-            let edit = Edit { author, policy, inventory, base, is_dry_run: true, ..Edit::default() };
-            let ResolvedEdit { policy, pin, inventory, verdict: mut check, .. } =
-                time_stage("leader: merge and diff", || snapshot.resolve_edit(edit))?;
-            check.report.warnings.extend(file_warnings);
-            if check.state != VerdictState::Passed {
-                return Ok((check, None));
-            }
-            for step in events.phases.iter().flat_map(|phase| &phase.steps) {
-                if let Some(sources) = step.kind.get_sources()
-                    && let (_, rejection @ Verdict { state: VerdictState::Rejected, .. }) = check_policy(sources)?
-                {
-                    let Verdict { base_version, source_diff, inventory_diff, .. } = check;
-                    return Ok((Verdict { base_version, source_diff, inventory_diff, ..rejection }, None));
-                }
-            }
-            let mut intent = snapshot.intent;
-            if let Some(inventory) = inventory {
-                intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory, &[])?.into();
-            }
-            let assertions = match assertions {
-                Some(text) => intent.parse_new_assertions(&text, &events)?,
-                None => intent.parse_assertions(None)?,
-            };
-            Ok((check, Some((intent.plan_dry_run(policy, events, assertions, &overrides, sweep), pin))))
-        };
-        let plan_dry_run = || Ok(Timings::record(|| time_stage("leader: plan the job", plan_dry_run)));
-        let (result, inner): (ApiResult<_>, _) = run_computation(plan_dry_run).await?;
+        let plan = move || time_stage("leader: plan the job", || plan_verdict(&snapshot, author, request));
+        let (planned, inner) = run_computation(|| Ok(Timings::record(plan))).await?;
         timings.add_stages("leader: queue", start, &inner);
-        let (check, plan) = result?;
-        let Some((plan, _pin)) = plan else { return Ok(Verdict { timings, ..check }) };
-        let (start, output) = (Instant::now(), self.run_slices(caller, &plan).await?);
+        let PlannedVerdict { step, merge_check, _pin } = planned?;
+        let (start, dry_run) = (Instant::now(), async { self.take_step(caller, step?).await });
+        let Some(merge_check) = merge_check else {
+            let verdict = dry_run.await?;
+            timings.0.extend_from_slice(&verdict.timings.0);
+            return Ok(Verdict { timings, ..verdict });
+        };
+        // Few merges are wrong, so the check does not delay the dry run. Its refusal ends the dry run, and precedes its errors.
+        let check = async { run_computation(|| merge_check.find_refusal()).await.transpose().map_or(Ok(()), Err) };
+        let verdict = tokio::try_join!(dry_run.map(Ok), check).map_or_else(|refusal| refusal, |(result, ())| result)?;
+        timings.add_stages("leader: check the merge", start, &verdict.timings);
+        Ok(Verdict { timings, ..verdict })
+    }
+
+    /// The verdict has the timings of this step alone.
+    async fn take_step(&self, caller: &Caller, step: Step) -> ApiResult<Verdict> {
+        let Step { verdict: check, plan: Some(plan) } = step else { return Ok(step.verdict) };
+        let (start, mut timings) = (Instant::now(), Timings::default());
+        let copy = plan.clone();
+        tokio::task::spawn_blocking(move || copy.prepare_explanation());
+        let output = self.run_slices(caller, &plan).await?;
         timings.add_stages("worker: queue and transfer", start, output.timings());
         let slice_timings = output.slice_timings().cloned();
         // Not `run_computation`, in whose queue a finished dry run would wait for later ones to compile.
-        let (start, verdict) =
-            (Instant::now(), tokio::task::spawn_blocking(move || plan.build_verdict(check, output)).await);
+        let (start, (sender, receiver)) = (Instant::now(), oneshot::channel());
+        // The verdict does not wait until the plan is freed.
+        tokio::task::spawn_blocking(move || drop(sender.send(plan.build_verdict(check, output))));
+        let verdict = receiver.await.map_err(ApiError::internal)??;
         timings.add_stages("leader: judge", start, &Timings::default());
-        Ok(Verdict { timings, slice_timings, ..verdict.map_err(ApiError::internal)?? })
+        Ok(Verdict { timings, slice_timings, ..verdict })
     }
+}
+
+struct PlannedVerdict {
+    step: ApiResult<Step>,
+    merge_check: Option<MergeCheck>,
+    _pin: CompilationPin,
+}
+
+/// The verdict so far, and the dry run that completes it unless it is final.
+struct Step {
+    verdict: Verdict,
+    plan: Option<JobPlan>,
+}
+
+fn plan_verdict(snapshot: &Snapshot, author: String, request: VerifyRequest) -> ApiResult<PlannedVerdict> {
+    let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
+    let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
+    let file_warnings = Vec::from_iter(network.iter().flat_map(|network| network.list_file_warnings()));
+    let (policy, inventory) =
+        (policy.map(|policy| Arc::new(policy).into()), network.map(|network| Arc::new(network).into()));
+    let edit = Edit { author, policy, inventory, base, is_dry_run: true, ..Edit::default() };
+    let ResolvedEdit { policy, pin, inventory, verdict: mut check, merge_check } =
+        time_stage("leader: merge and diff", || snapshot.resolve_edit(edit))?;
+    check.report.warnings.extend(file_warnings);
+    let plan_step = || {
+        if check.state != VerdictState::Passed {
+            return Ok(Step { verdict: check, plan: None });
+        }
+        for step in events.phases.iter().flat_map(|phase| &phase.steps) {
+            if let Some(sources) = step.kind.get_sources()
+                && let (_, rejection @ Verdict { state: VerdictState::Rejected, .. }) = check_policy(sources)?
+            {
+                let Verdict { base_version, source_diff, inventory_diff, .. } = check;
+                let verdict = Verdict { base_version, source_diff, inventory_diff, ..rejection };
+                return Ok(Step { verdict, plan: None });
+            }
+        }
+        let mut intent = snapshot.intent.clone();
+        if let Some(inventory) = inventory {
+            intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory, &[])?.into();
+        }
+        let assertions = match assertions {
+            Some(text) => intent.parse_new_assertions(&text, &events)?,
+            None => intent.parse_assertions(None)?,
+        };
+        Ok(Step { verdict: check, plan: Some(intent.plan_dry_run(policy, events, assertions, &overrides, sweep)) })
+    };
+    Ok(PlannedVerdict { step: plan_step(), merge_check, _pin: pin })
 }

@@ -10,7 +10,6 @@ use metaroute_merge::{ChangeSet, ChangedLine, ItemDiff};
 use super::Part;
 use super::refusal::{BlamedConflict, ConflictKind};
 use crate::history::{HistoryReader, LastChanges, decode_blob};
-use crate::state::format_version_key;
 
 const MAX_LISTED_VERSION_COUNT: usize = 3;
 const MAX_LISTED_LINE_COUNT: usize = 5;
@@ -75,7 +74,7 @@ fn find_last_changes<P: Part>(
     if hashes.is_empty() {
         return Ok(HashMap::new());
     }
-    let read_identity = |version| history.read_json(&format_version_key(version));
+    let read_identity = |version| Ok(history.find_version(version)?.map(|record| record.to_identity()));
     let read_changes = |version| read_changes::<P>(history, version, version + MAX_RECOMPUTED_VERSION_COUNT > newest);
     history.environment.get_change_index().find_last_changes(P::KIND, newest, &hashes, &read_identity, &read_changes)
 }

@@ -48,11 +48,11 @@ impl Part for Sources {
     const KIND: PartKind = PartKind::Policy;
 
     fn read_blob(history: HistoryReader, version: u64) -> ApiResult<Option<Blob>> {
-        history.read_policy(&history.read_version(version)?).map(Some)
+        history.read_policy(&*history.read_version(version)?).map(Some)
     }
 
     fn read_content_hash(history: HistoryReader, version: u64) -> ApiResult<String> {
-        Ok(history.read_version(version)?.source_hash)
+        Ok(history.read_version(version)?.source_hash.clone())
     }
 
     fn select_edit(record: EditRecord) -> PartEdit {

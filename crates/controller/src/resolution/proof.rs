@@ -7,7 +7,7 @@ use std::sync::Arc;
 use metaroute_api::{ApiError, ApiResult, ErrorKind, check_edited_policy, describe_incompatibility};
 use metaroute_merge::{CheckError, MergeChecker, MergeVersions, SourceDiff};
 use metaroute_network::Network;
-use metaroute_policy::{Cancellation, CompilationPin, Policy, Sources, poll_cancellation, time_stage};
+use metaroute_policy::{Cancellation, CompilationPin, Policy, Sources, compile, poll_cancellation};
 use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
 
 use super::blame::blame_conflicts;
@@ -93,6 +93,26 @@ impl MergedEdit {
         Ok(verdict)
     }
 
+    /// As [`Self::prove_policy`], but a verdict that has passed may still need [`Self::check_deferred_merge`].
+    pub(crate) fn prove_before_merge_check(&self, history: HistoryReader) -> ApiResult<Verdict> {
+        match (Self { unchecked_merge: None, ..self.clone() }).prove_policy(history) {
+            Ok(verdict) if verdict.state == VerdictState::Passed => Ok(verdict),
+            result if !self.needs_merge_check() => result,
+            _ => self.prove_policy(history),
+        }
+    }
+
+    pub(crate) fn needs_merge_check(&self) -> bool {
+        self.unchecked_merge.is_some()
+    }
+
+    /// Returns the verdict that replaces that of [`Self::prove_before_merge_check`], if the merge is wrong.
+    pub(crate) fn check_deferred_merge(self, history: HistoryReader) -> ApiResult<Option<Verdict>> {
+        let merged = compile(self.policy.load_value()?).map_err(ApiError::internal)?;
+        let refusal = self.check_merge(history, self.run_with_checker(|| ())?.1, &merged)?;
+        refusal.map(|refusal| Self { refusal: Some(refusal), ..self }.prove_policy(history)).transpose()
+    }
+
     /// As [`Self::prove_policy`] for a rollout.
     pub(crate) fn prove_rollout(&self, history: HistoryReader) -> ApiResult<Resolution> {
         let pin = CompilationPin::new(self.policy.load_value()?);
@@ -146,7 +166,7 @@ impl MergedEdit {
             (Some(check), _) => check.clone(),
             (None, Some(submitted)) => check_policy(submitted.load_value()?)?.1,
             (None, None) => {
-                let stored = history.read_version(self.edit.rollback_version.unwrap_or(newest))?.verdict;
+                let stored = history.read_version(self.edit.rollback_version.unwrap_or(newest))?.verdict.clone();
                 Verdict { state: VerdictState::Passed, reason: None, report: Default::default(), ..stored }
             }
         };
@@ -171,7 +191,7 @@ impl MergedEdit {
         std::thread::scope(|scope| {
             let thread = scope.spawn(|| cancellation.run(|| MergeChecker::compile(versions.map(Arc::as_ref))));
             let result = compute();
-            let checker = time_stage("leader: compile the edit and its base", || thread.join());
+            let checker = thread.join();
             poll_cancellation();
             Ok((result, checker.unwrap_or_else(|panic| std::panic::resume_unwind(panic)).map_err(ApiError::internal)?))
         })
@@ -188,9 +208,7 @@ impl MergedEdit {
         let network = inventory.as_ref().map(Content::load_value).transpose()?.map(Arc::as_ref);
         let (base_version, newest) = (base.version, self.summary.base_version);
         let check = |checker: MergeChecker| checker.check_merge(merged, network).map_err(CheckError::Conflict);
-        match checker.and_then(|checker| {
-            checker.map_or(Ok(()), |checker| time_stage("leader: check the merge", || check(checker)))
-        }) {
+        match checker.and_then(|checker| checker.map_or(Ok(()), check)) {
             Ok(()) => Ok(None),
             Err(CheckError::InvalidLocal(errors)) => Err(ApiError::bad_input(errors.to_string())),
             Err(CheckError::InvalidVersion(errors)) => {
