@@ -1,7 +1,7 @@
 //! Explains one route: each candidate, why it lost, and where a prohibited destination was stopped.
 
 use crate::error::{AnalysisError, Result};
-use crate::forwarding::{Origin, find_owner};
+use crate::forwarding::{Origin, TableView, find_owner};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
 use crate::replay::PathEvaluator;
@@ -199,18 +199,47 @@ impl Routes<'_> {
     }
 
     fn rank_candidates(&self, router: RouterId) -> Vec<Candidate> {
-        let mut candidates = self.list_sources(router).map(|arc| self.evaluate_candidate(router, arc)).collect_vec();
+        let evaluate_source = |arc| {
+            let (candidate, weight) = self.evaluate_candidate(router, arc);
+            (candidate, weight, arc)
+        };
+        let mut candidates = self.list_sources(router).map(evaluate_source).collect_vec();
         // The sort is stable, which is the tie-break.
         candidates.sort_by(|left, right| match (&left.1, &right.1) {
             (Some(left), Some(right)) => self.model.policy().program.compare(left, right),
             _ => left.0.outcome.cmp(&right.0.outcome),
         });
-        if let [(_, Some(best)), others @ ..] = &mut candidates[..] {
-            for (candidate, weight) in others {
+        if let [(_, Some(best), _), others @ ..] = &mut candidates[..] {
+            for (candidate, weight, _) in others {
                 weight.iter().for_each(|weight| self.set_losing_outcome(candidate, weight, best));
             }
         }
-        candidates.into_iter().map(|(candidate, _)| candidate).collect()
+        self.mark_branches(router, candidates.iter_mut().filter_map(|(candidate, _, arc)| Some((candidate, (*arc)?))));
+        candidates.into_iter().map(|(candidate, ..)| candidate).collect()
+    }
+
+    /// Marks those of `candidates` over whose arcs `router` divides its packets with `multipath`.
+    fn mark_branches<'c>(&self, router: RouterId, candidates: impl Iterator<Item = (&'c mut Candidate, ArcId)>) {
+        let (Some(multipath), Selection::Learned(selected)) =
+            (self.model.multipath(), self.table.get_selection(router))
+        else {
+            return;
+        };
+        let arcs = TableView::from_table(self.table).list_hop_arcs(self.model, selected);
+        let total_weight: f64 = arcs.iter().map(|&arc| self.model.get_link_weight(arc) as f64).sum();
+        for (candidate, arc) in candidates {
+            if arcs.len() > 1 && arcs.contains(&arc) {
+                let percent = 100.0 * self.model.get_link_weight(arc) as f64 / total_weight;
+                let role = if arc == selected { "selected" } else { "ties in `multipath`" };
+                candidate.outcome =
+                    if arc == selected { CandidateOutcome::Selected } else { CandidateOutcome::Multipath };
+                (candidate.component, candidate.source) = (None, None);
+                candidate.reason = format!("{role}; carries {percent:.1}% of the packets");
+            } else if self.table.is_tie(arc) {
+                candidate.reason +=
+                    &format!("; `multipath` already uses its `max` of {} links", multipath.max_link_count);
+            }
+        }
     }
 
     fn set_losing_outcome(&self, candidate: &mut Candidate, weight: &Weight, best: &Weight) {

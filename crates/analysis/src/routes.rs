@@ -5,7 +5,7 @@ use crate::path::{Path, list_names};
 use crate::{RouteRow, RouteStatus};
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_engine::Selection;
+use metaroute_engine::{FibEntry, Selection};
 use metaroute_network::{DestinationId, Network, RouterId, list_content_lines, parse_prefix};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, fmt, io, net::IpAddr, str::FromStr};
@@ -107,22 +107,26 @@ pub fn list_routes<'a>(
     network: &'a Network,
     lookups: &'a [Lookup],
     get_version: impl Fn(RouterId) -> Option<u64> + 'a,
-    get_selection: impl Fn(RouterId, DestinationId) -> Selection + 'a,
+    get_fib_entry: impl Fn(RouterId, DestinationId) -> FibEntry + 'a,
 ) -> impl Iterator<Item = RouteRow> + 'a {
     let destinations = lookups.iter().map(|lookup| lookup.find_destinations(network)).collect_vec();
     let pairs = lookups.iter().enumerate().cartesian_product(network.list_routers());
     pairs.filter_map(move |((index, lookup), router)| {
         let version = get_version(router)?;
+        let get_selection = |router, destination| get_fib_entry(router, destination).selection;
         let is_routed = |destination| get_selection(router, destination) != Selection::Prohibited;
         let found = lookup.select_match(network, &destinations[index], is_routed);
         let path = (found.destination)
             .and_then(|destination| Path::trace(network, router, |router| get_selection(router, destination)));
         let names = list_names(path.as_ref(), network);
         let hops = match lookup {
-            Lookup::Address(_) => trace_packet(network, router, &destinations[index], &get_selection),
+            Lookup::Address(_) => trace_packet(network, router, &destinations[index], get_selection),
             Lookup::Prefix(_) => Vec::new(),
         };
+        let branches = found.destination.map(|destination| get_fib_entry(router, destination).branches);
+        let next_hops = branches.iter().flatten().map(|&arc| network.get_router_name(network.get_sender(arc)));
         Some(RouteRow {
+            other_next_hops: next_hops.dedup().filter(|&name| name != names[1]).join(" "),
             prefix: found.prefix,
             router: network.get_router_name(router).to_owned(),
             status: if path.is_some() { RouteStatus::Routed } else { RouteStatus::Prohibited },
@@ -149,6 +153,7 @@ pub fn write_routes_csv(rows: impl IntoIterator<Item = RouteRow>, writer: impl i
         "address",
         "prohibited_longer_matches",
         "forwarding_path",
+        "other_next_hops",
     ];
     writer.write_record(header)?;
     for mut row in rows {
@@ -171,8 +176,8 @@ pub fn parse_routes_csv(csv: &[u8]) -> csv::Result<Vec<RouteRow>> {
     Ok(rows)
 }
 
-fn list_name_cells(row: &mut RouteRow) -> [&mut String; 4] {
-    [&mut row.router, &mut row.next_hop, &mut row.path, &mut row.forwarding_path]
+fn list_name_cells(row: &mut RouteRow) -> [&mut String; 5] {
+    [&mut row.router, &mut row.next_hop, &mut row.path, &mut row.forwarding_path, &mut row.other_next_hops]
 }
 
 /// Puts an apostrophe before a cell that a spreadsheet would evaluate as a formula.
@@ -193,10 +198,10 @@ mod tests {
     fn csv_escapes_formulas_and_parsing_restores_the_names() {
         let network = Network::from_csv("name\n'-a\n'b\n-a", "router,neighbor", "prefix,router\n::/0,-a").unwrap();
         let lookups = parse_lookups("prefixes.txt", "::/0").unwrap();
-        let rows = list_routes(&network, &lookups, |_| Some(1), |_, _| Selection::Originated).collect_vec();
+        let rows = list_routes(&network, &lookups, |_| Some(1), |_, _| Selection::Originated.into()).collect_vec();
         let mut csv = Vec::new();
         write_routes_csv(rows.clone(), &mut csv).unwrap();
-        assert!(csv.ends_with(b"::/0,'-a,routed,'-a,'-a,1,,,\n"));
+        assert!(csv.ends_with(b"::/0,'-a,routed,'-a,'-a,1,,,,\n"));
         assert_eq!(parse_routes_csv(&csv).unwrap(), rows);
     }
 }

@@ -38,6 +38,8 @@ pub struct ExportReport {
     /// The file name of each of `changed_routers`.
     pub changed_files: BTreeMap<String, String>,
     pub removed_routers: Vec<String>,
+    /// The routers with more links than the `max` of `multipath`. If more tie, BIRD may use others than the simulation does.
+    pub routers_above_max_paths: Vec<String>,
 }
 
 impl ExportDirectory<'_> {
@@ -93,7 +95,9 @@ impl ExportDirectory<'_> {
         for name in &removed_routers {
             self.access_file(&format_file_name(name)?, |path| fs::remove_file(path))?;
         }
+        let routers_above_max_paths = network.list_routers().filter(|&router| export.can_exceed_max_paths(router));
         let report = ExportReport {
+            routers_above_max_paths: routers_above_max_paths.map(|id| network.get_router_name(id).to_owned()).collect(),
             directory: self.path.display().to_string(),
             router_count: network.router_count(),
             generation: manifest.generation.number,

@@ -3,6 +3,7 @@
 //! Register `id` has one community `(MARK, 2 * id + 1, rank)`. Each of its members adds `(MARK, 2 * id + 2, member)`.
 
 use crate::limits::{ABSENT_RANK, compute_max_ranks, get_members};
+use crate::multipath::FORWARDING_RANK_SUFFIX;
 use crate::rank::{KEY_VARIABLES, RankLayout};
 use crate::{ExportError, render_block, sanitize_identifier};
 use itertools::Itertools;
@@ -54,10 +55,30 @@ impl Encoding {
         (0..self.names.len()).map(|id| format!("define {} = {};", self.get_field_constant(id), 2 * id + 1)).join("\n")
     }
 
-    /// Returns the function that computes the three keys from the route's weight. Smaller keys are better.
     pub(crate) fn render_rank_function(&self) -> String {
+        format!(
+            "# Stores the rank of the route's weight in the attributes that BIRD compares.\n\
+             # own_order is 1 for the router's own origination, 0 for a route that beats it, and otherwise 2.\n\
+             function {}_store_rank(int own_order)\n{}",
+            self.scope,
+            self.render_rank_body(self.registers.len())
+        )
+    }
+
+    pub(crate) fn render_forwarding_rank_function(&self, component_count: usize) -> String {
+        format!(
+            "# Stores the rank in the components that must tie for `multipath`.\n\
+             function {}{FORWARDING_RANK_SUFFIX}(int own_order)\n{}",
+            self.scope,
+            self.render_rank_body(component_count)
+        )
+    }
+
+    /// Computes the three keys from the first `component_count` components of the route's weight. Smaller keys are better.
+    fn render_rank_body(&self, component_count: usize) -> String {
         let mut statements = Vec::from(KEY_VARIABLES.map(|key| format!("{key} = 0;")));
-        for (id, (register, max)) in self.registers.iter().zip(&self.layout.max_ranks).enumerate() {
+        for (id, (register, max)) in self.registers.iter().zip(&self.layout.max_ranks).enumerate().take(component_count)
+        {
             statements.push(self.render_read(id));
             // Routers with another inventory or version can add members that this export does not know.
             statements
@@ -74,14 +95,7 @@ impl Encoding {
              bgp_med = minor_key;"
                 .to_owned(),
         );
-        format!(
-            "# Stores the rank of the route's weight in the attributes that BIRD compares.\n\
-             # own_order is 1 for the router's own origination, 0 for a route that beats it, and otherwise 2.\n\
-             function {}_store_rank(int own_order)\n\
-             int rank; int major_key; int middle_key; int minor_key;\n{}",
-            self.scope,
-            render_block(statements)
-        )
+        format!("int rank; int major_key; int middle_key; int minor_key;\n{}", render_block(statements))
     }
 
     /// Returns the variable that holds a register's rank in the neighbor's route.

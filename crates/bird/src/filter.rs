@@ -66,8 +66,8 @@ impl<'a> FilterWriter<'a> {
         }
     }
 
-    /// Returns a filter's variables and body.
-    pub(crate) fn render_filter(&mut self, extension: &Extension) -> String {
+    /// Returns a filter's variables and body. `assignments` apply to a route that it accepts.
+    pub(crate) fn render_filter(&mut self, extension: &Extension, assignments: Vec<String>) -> String {
         let (encoding, scope) = (self.encoding, &self.encoding.scope);
         let mut declarations = "lclist old_communities; int rank; bool is_matched;".to_owned();
         let mut statements =
@@ -83,6 +83,7 @@ impl<'a> FilterWriter<'a> {
             statements.extend(self.render_statement(id, statement));
             statements.push(encoding.render_write(id, "rank"));
         }
+        statements.extend(assignments);
         statements.push(format!("{scope}_store_rank({scope}_compare_with_own());\naccept;"));
         format!("{declarations}\n{}", render_block(statements))
     }

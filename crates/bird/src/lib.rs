@@ -14,6 +14,7 @@ mod limits;
 mod links;
 mod manifest;
 mod member_search;
+mod multipath;
 mod old_generation;
 mod originations;
 mod parallel_links;
@@ -65,35 +66,40 @@ struct Export<'a> {
     /// The address of the receiver of each arc.
     addresses: Vec<IpAddr>,
     extensions: Vec<filter::Extension>,
+    merging: Option<multipath::PathMerging>,
 }
 
 impl<'a> Export<'a> {
     /// Checks that BIRD can run `policy` on `network` exactly, and adds new routers and links to `manifest`.
     fn new(policy: &Policy, network: &'a Network, manifest: &mut Manifest) -> Result<Self, ExportError> {
         let (program, generation) = (&policy.program, manifest.generation.clone());
+        let refuse_policy = |diagnostic: Diagnostic| {
+            ExportError::Inexpressible(Diagnostics { items: vec![diagnostic], sources: policy.sources.clone() })
+        };
         if let Some(boundary) = policy.algebra.find_boundary() {
             let diagnostic = Diagnostic::error(boundary.span, "a policy with `external` routers cannot be exported")
                 .with_note("the configurations carry the weight in communities that such a router does not send");
-            return Err(ExportError::Inexpressible(Diagnostics {
-                items: vec![diagnostic],
-                sources: policy.sources.clone(),
-            }));
+            return Err(refuse_policy(diagnostic));
         }
         let bindings = network.bind(program)?;
         let translator = Translator::new(program, bindings.symbols());
         let encoding = stack::check_nesting(program)
             .and_then(|()| Encoding::new(program, translator.list_registers(), bindings.symbols(), generation.number))
-            .map_err(|diagnostic| {
-                ExportError::Inexpressible(Diagnostics { items: vec![*diagnostic], sources: policy.sources.clone() })
-            })?;
+            .map_err(|diagnostic| refuse_policy(*diagnostic))?;
         encoding::check_symbol_codes(bindings.symbols())?;
         addresses::check_prefixes(network)?;
         let link_attributes = program.attributes.iter().filter(|attribute| attribute.scope == Scope::Link);
         let link_columns: Vec<_> = link_attributes.filter_map(|attribute| attribute.get_column()).collect();
         let (router_numbers, links) =
             (manifest.assign_router_numbers(network), manifest.links.identify_links(network, &link_columns)?);
+        let own_routes = originations::list_own_routes(program, &translator, network, &bindings);
+        let merging = program.multipath.filter(|multipath| multipath.max_link_count > 1).map(|multipath| {
+            let inputs = (&**program, network, &bindings);
+            multipath::PathMerging::new(multipath, inputs, &encoding.layout.max_ranks, &own_routes)
+        });
         Ok(Self {
-            own_routes: originations::list_own_routes(program, &translator, network, &bindings),
+            own_routes,
+            merging: merging.transpose()?,
             router_ids: identities::assign_router_ids(network, &router_numbers)?,
             asns: identities::assign_asns(network, &router_numbers)?,
             addresses: addresses::assign_addresses(network, &links)?,

@@ -5,11 +5,13 @@
 use crate::encoding::format_scope;
 use crate::filter::FilterWriter;
 use crate::library::LIBRARY_FILE;
+use crate::multipath::FORWARDING_RANK_SUFFIX;
 use crate::rank::PREFERENCES_PER_GENERATION;
 use crate::{Export, render_block};
 use itertools::{Itertools, chain};
 use metaroute_network::{ArcId, RouterId};
 use std::collections::HashSet;
+use std::net::Ipv4Addr;
 
 /// Originations go into the kernel, or their packets would follow a covering route. A connected or static route of the
 /// same prefix must outrank them, and Linux gives those a metric of up to 1024. All routes share the metric, because
@@ -45,25 +47,24 @@ pub(crate) fn find_generation(text: &str, generation: u32) -> Option<&str> {
 impl Export<'_> {
     /// `old` holds the number and the section of a generation that runs beside the exported one.
     pub(crate) fn render_router(&self, router: RouterId, previous_text: &str, old: Option<(u32, &str)>) -> String {
+        let merging = self.merging.iter().map(|merging| format!(" merge paths on limit {};", merging.max_path_count));
+        let merging: String = merging.collect();
         let header = format!(
             "# Router {name:?}. Written by `metaroute export bird`.\n\n\
              router id {id};\n\
              include \"{LIBRARY_FILE}\";\n\n\
              protocol device {{ scan time 5; }}\n\
-             protocol kernel {{ metric {KERNEL_METRIC}; ipv4 {{ export all; }}; }}\n\
-             protocol kernel {{ metric {KERNEL_METRIC}; ipv6 {{ export all; }}; }}\n",
+             protocol kernel {{ metric {KERNEL_METRIC};{merging} ipv4 {{ export all; }}; }}\n\
+             protocol kernel {{ metric {KERNEL_METRIC};{merging} ipv6 {{ export all; }}; }}\n",
             name = self.network.get_router_name(router),
             id = self.router_ids[router.index()],
         );
         // The next hop of a new route has a new route too, so a packet never returns to the old generation.
-        let demotion = format!("filter {{ preference = preference - {PREFERENCES_PER_GENERATION}; accept; }}");
-        let old = old.into_iter().flat_map(|(number, section)| [section.to_owned(), render_pipes(number, &demotion)]);
-        chain!(
-            [header],
-            old,
-            [self.render_generation(router, previous_text), render_pipes(self.generation.number, "all")]
-        )
-        .join("\n")
+        let demotion = format!("preference = preference - {PREFERENCES_PER_GENERATION};");
+        let old = old.map(|(number, section)| [section.to_owned(), render_pipes(number, section, Some(demotion))]);
+        let section = self.render_generation(router, previous_text);
+        let pipes = render_pipes(self.generation.number, &section, None);
+        chain!([header], old.into_iter().flatten(), [section, pipes]).join("\n")
     }
 
     fn render_generation(&self, router: RouterId, previous_text: &str) -> String {
@@ -79,12 +80,14 @@ impl Export<'_> {
             self.encoding.render_field_constants()
         );
         let functions = [self.encoding.render_rank_function(), self.render_own_comparison(own_routes)];
+        let tied_component_count = self.merging.as_ref().and_then(|merging| merging.component_count);
         let originations = [4, 6].map(|version| self.render_originations(own_routes, version));
         let sections = chain!(
             [declarations],
             writer.prefix_sets.definitions,
             writer.functions.into_values().map(|function| function.definition),
             functions,
+            tied_component_count.map(|count| self.encoding.render_forwarding_rank_function(count)),
             originations,
             sessions
         );
@@ -92,7 +95,8 @@ impl Export<'_> {
         format!("{start}{}\n{end}", sections.format("\n\n"))
     }
 
-    /// Of two routes of equal rank, that with the lower `tie_index` wins: BIRD compares the `cost` after the MED.
+    /// Of two routes of equal rank, that with the lower `tie_index` wins: BIRD compares the `cost` after the MED, and
+    /// then `bgp_originator_id`.
     fn render_session(
         &self,
         writer: &mut FilterWriter,
@@ -101,7 +105,12 @@ impl Export<'_> {
         previous_sessions: &HashSet<&str>,
     ) -> String {
         let (scope, port) = (&self.encoding.scope, self.generation.get_port());
-        let (number, cost) = (self.links[arc.link().index()].number, tie_index + 1);
+        let (number, mut cost, mut assignments) = (self.links[arc.link().index()].number, tie_index + 1, Vec::new());
+        if let Some(merging) = &self.merging {
+            assignments.push(format!("bgp_originator_id = {};", Ipv4Addr::from_bits(cost as u32)));
+            assignments.extend(merging.weights.get(arc.index()).map(|weight| format!("weight = {weight};")));
+            cost = 1;
+        }
         let name = format!("{scope}_link{number}");
         let [local, neighbor] = [arc, arc.reverse()].map(|arc| {
             let asn = self.asns[self.network.get_receiver(arc).index()];
@@ -124,14 +133,20 @@ impl Export<'_> {
         format!(
             "# Neighbor {:?}.\nfilter {name}_extend\n{}\n\nprotocol bgp {name} {}",
             self.network.get_router_name(self.network.get_sender(arc)),
-            writer.render_filter(&self.extensions[arc.index()]),
+            writer.render_filter(&self.extensions[arc.index()], assignments),
             render_block(std::iter::once(options).chain(channels))
         )
     }
 }
 
-fn render_pipes(generation: u32, filter: &str) -> String {
+/// Returns the pipes of the `generation` that `section` defines. Their filter ends with `demotion`.
+fn render_pipes(generation: u32, section: &str, demotion: Option<String>) -> String {
     let scope = format_scope(generation);
+    let function = format!("{scope}{FORWARDING_RANK_SUFFIX}");
+    let ranking = (section.contains(&format!("\nfunction {function}(")))
+        .then(|| format!("{function}(65535 - preference - (65535 - preference) / 3 * 3);"));
+    let statements = chain(ranking, demotion).join(" ");
+    let filter = if statements.is_empty() { "all".to_owned() } else { format!("filter {{ {statements} accept; }}") };
     let render_pipe = |version| {
         let options =
             format!("table {scope}_table{version}; peer table master{version};\nimport none; export {filter};");

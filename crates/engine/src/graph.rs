@@ -80,8 +80,10 @@ impl Graph {
     /// extensions differ.
     pub(crate) fn apply_extensions(&self, old: &Model, model: &Model) -> Option<Self> {
         let network = model.network();
-        let mut graph =
-            (old.network().shares_state_with(network) && old.layout == model.layout).then(|| self.clone())?;
+        let mut graph = (old.network().shares_state_with(network)
+            && old.layout == model.layout
+            && self.format.bundles.is_multipath == model.multipath().is_some())
+        .then(|| self.clone())?;
         // Otherwise equal ids may stand for different instructions.
         let has_same_ids = model.extensions.code.starts_with(&old.extensions.code);
         let is_changed = |&arc: &ArcId| {
@@ -180,7 +182,7 @@ impl Graph {
                 }
             }
         }
-        let format = Arc::new(TableFormat::new(network, &hosted));
+        let format = Arc::new(TableFormat::new(network, &hosted, model.multipath().is_some()));
 
         let reversed_entries = entries.iter().map(|&(node, _, edge, arc)| {
             (edge.node, find_reach(roles, &properties, [edge.node, node]), Edge { node, ..edge }, arc)

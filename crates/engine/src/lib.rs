@@ -27,6 +27,7 @@ mod classes;
 mod compile;
 mod difference;
 mod external;
+mod fib;
 mod graph;
 mod lane_codec;
 mod lane_hashes;
@@ -52,6 +53,7 @@ mod translation;
 mod varint;
 
 pub use classes::{ClassId, Classes};
+pub use fib::FibEntry;
 pub use lane_slots::{vectorize, visit_slot_lanes};
 pub use model::Model;
 

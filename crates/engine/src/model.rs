@@ -7,7 +7,7 @@ use crate::graph::Graph;
 use crate::translation::Translation;
 use metaroute_network::{ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination};
 use metaroute_policy::ir::{CompiledPolicy, Member, ProgramDifference, Rank, Translator};
-use metaroute_policy::{Context, Fact, Operand, Policy, Program, Value};
+use metaroute_policy::{Context, Fact, Multipath, Operand, Policy, Program, Value};
 use std::sync::{Arc, OnceLock};
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
@@ -15,6 +15,8 @@ pub struct Model {
     pub(crate) bound: BoundPolicy,
     pub(crate) functions: Functions,
     pub(crate) layout: Layout,
+    /// By key word: the bits in which a tie equals the selected route.
+    pub(crate) tie_masks: Vec<u64>,
     pub(crate) extensions: Arc<Extensions>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
     pub(crate) arc_differences: ArcDifferenceCache,
@@ -72,7 +74,9 @@ impl Model {
             None => Layout::new(bound.translator.list_registers(), &bound.network, &functions),
         };
         let extensions = Extensions::build(&functions, &layout, change.as_ref());
+        let multipath = bound.policy.declarations().multipath;
         Ok(Self {
+            tie_masks: layout.list_rank_masks(multipath.map_or(layout.registers.len(), |own| own.component_count)),
             bound,
             functions,
             layout,
@@ -103,6 +107,17 @@ impl Model {
 
     pub fn bindings(&self) -> &Bindings {
         &self.bound.bindings
+    }
+
+    #[inline]
+    pub fn multipath(&self) -> Option<&Multipath> {
+        self.declarations().multipath.as_ref()
+    }
+
+    /// Returns the number in proportion to which `arc` gets the traffic that its receiver divides.
+    #[inline]
+    pub fn get_link_weight(&self, arc: ArcId) -> u64 {
+        self.multipath().and_then(|own| own.weight).map_or(1, |id| self.bound.read_arc(arc)(Operand::Link(id)))
     }
 
     pub(crate) fn get_extension(&self, arc: ArcId) -> ExtensionId {

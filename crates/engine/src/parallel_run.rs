@@ -7,6 +7,7 @@ use crate::graph::Graph;
 use crate::recheck::recheck_table;
 use crate::simd::Word;
 use crate::table::{FIRST_ARC_SLOT, Findings};
+use crate::ties::Ties;
 use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Table, Totals};
 use itertools::Itertools;
 use metaroute_network::ArcId;
@@ -241,9 +242,10 @@ impl<'a> ParallelRun<'a> {
     /// If `is_rechecked`, the audit uses no prefilters, and the reference evaluator audits the first class too, unless the policy
     /// was compiled on another node.
     fn save_tables(&self, block: &mut Block, is_rechecked: bool) -> Vec<Table> {
-        let (mut tables, ties) =
-            (block.save_tables(self.model, self.graph, !is_rechecked), block.list_ties(self.model, self.graph));
-        tables.iter_mut().enumerate().for_each(|(lane, table)| table.ties = table.ties.apply_updates(&ties, lane));
+        let mut tables = block.save_tables(self.model, self.graph, !is_rechecked);
+        let mut sets = vec![Ties::default(); tables.len()];
+        Ties::apply_updates(&mut sets, &block.list_ties(self.model, self.graph));
+        tables.iter_mut().zip(sets).for_each(|(table, ties)| table.ties = ties);
         if is_rechecked
             && self.model.compiled_policy().get_policy().is_some()
             && tables[0].findings.violations.is_empty()

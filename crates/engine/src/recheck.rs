@@ -23,7 +23,7 @@ pub(crate) fn evaluate_ties(model: &Model, destination: DestinationId, table: &T
     let (mut recheck, bundles) =
         (Recheck { model, destination, table, weights: Default::default() }, &table.format.bundles);
     let bits = bundles.items.iter().flat_map(|bundle| bundle.bits.clone());
-    Ties::default().set_bits(bits.map(|bit| (bit, recheck.is_tie(bundles.get_arc(bit)))))
+    Ties::from_bits(bits.filter(|&bit| recheck.is_tie(bundles.get_arc(bit))))
 }
 
 struct Recheck<'a> {
@@ -55,10 +55,11 @@ impl Recheck<'_> {
     fn is_tie(&mut self, arc: ArcId) -> bool {
         let network = self.model.network();
         let Selection::Learned(selected) = self.table.get_selection(network.get_receiver(arc)) else { return false };
-        selected != arc && network.get_sender(selected) == network.get_sender(arc) && {
-            self.replay_path(network.get_sender(arc));
+        let program = &self.model.policy().program;
+        selected != arc && (program.multipath.is_some() || network.get_sender(selected) == network.get_sender(arc)) && {
+            [selected, arc].into_iter().for_each(|arc| self.replay_path(network.get_sender(arc)));
             let offers = self.extend(selected).zip(self.extend(arc));
-            offers.is_some_and(|(selected, offer)| self.model.policy().program.compare(&offer, &selected).is_eq())
+            offers.is_some_and(|(selected, offer)| program.is_forwarding_tie(&offer, &selected))
         }
     }
 

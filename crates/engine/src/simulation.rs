@@ -3,7 +3,7 @@
 use crate::graph::Graph;
 use crate::parallel_run::{ClassResult, ParallelRun};
 use crate::recheck::recheck_table;
-use crate::{ClassId, Classes, Model, Progress, Selection, Table, Totals, Violation};
+use crate::{ClassId, Classes, FibEntry, Model, Progress, Selection, Table, Totals, Violation};
 use metaroute_network::{DestinationId, RouterId};
 use std::sync::Arc;
 
@@ -87,5 +87,11 @@ impl Simulation {
     /// Returns the selection of `router`, which is prohibited if `destination` is not simulated.
     pub fn get_selection(&self, router: RouterId, destination: DestinationId) -> Selection {
         self.find_table(destination).map_or(Selection::Prohibited, |table| table.get_selection(router))
+    }
+
+    /// Returns [`Self::get_selection`] with the way in which `router` forwards by it.
+    pub fn get_fib_entry(&self, router: RouterId, destination: DestinationId) -> FibEntry {
+        let Some(table) = self.find_table(destination) else { return Selection::Prohibited.into() };
+        FibEntry::new(&self.model, table.get_selection(router), table.list_ties_at(router))
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::ties::{Bundles, Ties};
 use crate::{Totals, Violation, ViolationKind};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use std::{borrow::Cow, ops::Range, sync::Arc};
 
@@ -50,7 +50,7 @@ pub(crate) struct TableFormat {
 }
 
 impl TableFormat {
-    pub(crate) fn new(network: &Network, routers: &[RouterId]) -> Self {
+    pub(crate) fn new(network: &Network, routers: &[RouterId], is_multipath: bool) -> Self {
         let mut bytes: Vec<_> = (0..routers.len() as u32).map(|router_index| (router_index, 0)).collect();
         for (router_index, &router) in (0..).zip(routers) {
             let max_slot = network.get_incoming_arcs(router).len() as u32 + FIRST_ARC_SLOT - 1;
@@ -66,7 +66,7 @@ impl TableFormat {
             bytes,
             is_hub,
             hosts_all_routers,
-            bundles: Bundles::new(network),
+            bundles: Bundles::new(network, is_multipath),
         }
     }
 
@@ -206,16 +206,26 @@ impl Table {
         router_index.map_or(PROHIBITED_SLOT, |router_index| self.get_slot(router_index))
     }
 
-    /// Returns whether `arc` is parallel to the arc that its receiver selects, and offers a route of equal rank.
+    /// Returns whether `arc` is in the bundle of the arc that its receiver selects, and offers a route of equal rank.
     #[inline]
     pub fn is_tie(&self, arc: ArcId) -> bool {
         !self.ties.is_empty() && self.format.bundles.find_bit(arc).is_some_and(|bit| self.ties.contains(bit))
     }
 
-    /// Returns whether another arc has the receiver and the sender of `arc`.
     #[inline]
-    pub fn has_parallel_arc(&self, arc: ArcId) -> bool {
-        self.format.bundles.find_bit(arc).is_some()
+    pub fn has_ties_at(&self, router: RouterId) -> bool {
+        !self.ties.is_empty() && self.ties.find_bit(self.format.bundles.get_incoming_bits(router)).is_some()
+    }
+
+    /// Returns the ties of the arc that `router` selects, in tie-break order.
+    #[inline]
+    pub fn list_ties_at(&self, router: RouterId) -> impl Iterator<Item = ArcId> {
+        let mut bits = self.format.bundles.get_incoming_bits(router);
+        std::iter::from_fn(move || {
+            let bit = self.ties.find_bit(bits.clone())?;
+            bits.start = bit + 1;
+            Some(self.format.bundles.get_arc(bit))
+        })
     }
 
     /// As [`Self::is_tie`], for the arc of `router` with `slot`.
@@ -231,7 +241,11 @@ impl Table {
 
     /// Returns the arcs that are a tie in exactly one of the tables, whose networks must have the same topology.
     pub fn list_tie_differences(&self, other: &Self) -> impl Iterator<Item = ArcId> {
-        self.ties.list_differences(&other.ties).map(|bit| self.format.bundles.get_arc(bit))
+        if self.format.bundles.is_multipath == other.format.bundles.is_multipath {
+            return Either::Left(self.ties.list_differences(&other.ties).map(|bit| self.format.bundles.get_arc(bit)));
+        }
+        let arcs = self.list_ties().chain(other.list_ties());
+        Either::Right(arcs.filter(|&arc| self.is_tie(arc) != other.is_tie(arc)))
     }
 
     /// Returns the slot of each hosted router modulo 256, eight to a word in little-endian order; other bytes follow.

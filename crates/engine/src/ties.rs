@@ -1,16 +1,17 @@
-//! The *ties* of a table: the arcs that are parallel to a selected one and offer a route of equal rank.
+//! The *ties* of a table: the arcs that are in the bundle of a selected one and offer a route of equal rank.
+//!
+//! With `multipath`, a bundle has all arcs of its receiver, and only the first components of the rank count.
 
-use crate::simd::LaneMask;
+use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use crate::table::FIRST_ARC_SLOT;
 use metaroute_network::{ArcId, Network, RouterId};
 use std::{ops::Range, sync::Arc};
 
 const NO_BIT: u32 = u32::MAX;
 
-/// Two or more arcs with the same receiver and sender. Their slots are consecutive.
+/// Two or more arcs with the same receiver, and without `multipath` the same sender. Their slots are consecutive.
 pub(crate) struct Bundle {
     pub(crate) receiver: RouterId,
-    pub(crate) sender: RouterId,
     pub(crate) first_slot: u32,
     /// The bit of each arc in [`Ties`].
     pub(crate) bits: Range<u32>,
@@ -19,42 +20,53 @@ pub(crate) struct Bundle {
 /// The bundles of a network, sorted by receiver and sender.
 pub(crate) struct Bundles {
     pub(crate) items: Vec<Bundle>,
-    /// By bit.
+    pub(crate) is_multipath: bool,
+    /// By bit, like `bundle_indexes`.
     arcs: Vec<ArcId>,
+    bundle_indexes: Vec<u32>,
+    /// The first bit of each receiver, then the number of bits.
+    first_bits: Vec<u32>,
     /// By arc. Empty if there are no bundles.
     bits: Vec<u32>,
 }
 
 impl Bundles {
-    pub(crate) fn new(network: &Network) -> Self {
-        let (mut items, mut arcs) = (Vec::new(), Vec::<ArcId>::new());
+    pub(crate) fn new(network: &Network, is_multipath: bool) -> Self {
+        let (mut items, mut arcs, mut bundle_indexes) = (Vec::new(), Vec::<ArcId>::new(), Vec::new());
+        let mut first_bits = vec![0];
         for receiver in network.list_routers() {
-            let has_same_sender = |&left: &ArcId, &right: &ArcId| network.get_sender(left) == network.get_sender(right);
+            let shares_bundle =
+                |&left: &ArcId, &right: &ArcId| is_multipath || network.get_sender(left) == network.get_sender(right);
             let mut first_slot = FIRST_ARC_SLOT;
-            for members in network.get_incoming_arcs(receiver).chunk_by(has_same_sender) {
+            for members in network.get_incoming_arcs(receiver).chunk_by(shares_bundle) {
                 if members.len() > 1 {
                     let bits = arcs.len() as u32..(arcs.len() + members.len()) as u32;
-                    items.push(Bundle { receiver, sender: network.get_sender(members[0]), first_slot, bits });
                     arcs.extend(members);
+                    bundle_indexes.resize(arcs.len(), items.len() as u32);
+                    items.push(Bundle { receiver, first_slot, bits });
                 }
                 first_slot += members.len() as u32;
             }
+            first_bits.push(arcs.len() as u32);
         }
         let mut bits = vec![NO_BIT; if arcs.is_empty() { 0 } else { network.arc_count() }];
         (0..).zip(&arcs).for_each(|(bit, &arc)| bits[arc.index()] = bit);
-        Self { items, arcs, bits }
+        Self { items, is_multipath, arcs, bundle_indexes, first_bits, bits }
     }
 
-    /// Returns the indexes of the bundles of `receiver`.
-    pub(crate) fn get_incoming(&self, receiver: RouterId) -> Range<usize> {
-        let start = self.items.partition_point(|bundle| bundle.receiver < receiver);
-        start..start + self.items[start..].iter().take_while(|bundle| bundle.receiver == receiver).count()
+    #[inline]
+    pub(crate) fn get_incoming_bits(&self, receiver: RouterId) -> Range<u32> {
+        self.first_bits[receiver.index()]..self.first_bits[receiver.index() + 1]
     }
 
-    /// Returns the index of the bundle in the opposite direction.
-    pub(crate) fn get_reverse(&self, index: usize) -> usize {
-        let Bundle { receiver, sender, .. } = self.items[index];
-        self.items.partition_point(|bundle| (bundle.receiver, bundle.sender) < (sender, receiver))
+    pub(crate) fn get_bundle(&self, bit: u32) -> &Bundle {
+        &self.items[self.bundle_indexes[bit as usize] as usize]
+    }
+
+    /// Returns the bits of the arcs into and out of `router`, whose ties its route decides.
+    pub(crate) fn list_adjacent_bits(&self, network: &Network, router: RouterId) -> impl Iterator<Item = u32> {
+        let arcs = if self.items.is_empty() { &[] } else { network.get_incoming_arcs(router) };
+        arcs.iter().flat_map(|&arc| [arc, arc.reverse()]).filter_map(|arc| self.find_bit(arc))
     }
 
     #[inline]
@@ -90,35 +102,69 @@ impl Ties {
         self.0.get(bit as usize / 64).is_some_and(|word| word >> (bit % 64) & 1 != 0)
     }
 
-    /// Returns this set with each of `values`, which is a bit and whether the set has it.
-    pub(crate) fn set_bits(&self, values: impl Iterator<Item = (u32, bool)>) -> Self {
-        let mut changes = values.filter(|&(bit, is_set)| self.contains(bit) != is_set).peekable();
-        if changes.peek().is_none() {
-            return self.clone();
+    pub(crate) fn from_bits(bits: impl Iterator<Item = u32>) -> Self {
+        let mut words = Vec::new();
+        for bit in bits {
+            words.resize(words.len().max(bit as usize / 64 + 1), 0);
+            words[bit as usize / 64] |= 1 << (bit % 64);
         }
-        let mut words = self.0.to_vec();
-        for (bit, is_set) in changes {
-            let (index, offset) = (bit as usize / 64, bit % 64);
-            words.resize(words.len().max(index + 1), 0);
-            words[index] = words[index] & !(1 << offset) | u64::from(is_set) << offset;
-        }
+        Self::from_words(words)
+    }
+
+    fn from_words(mut words: Vec<u64>) -> Self {
         while words.pop_if(|word| *word == 0).is_some() {}
         Self(words.into())
     }
 
-    /// Returns this set after the `updates` of `lane`.
-    pub(crate) fn apply_updates(&self, updates: &[TieUpdate], lane: usize) -> Self {
-        let updates = updates.iter().filter(|update| update.lanes >> lane & 1 != 0);
-        self.set_bits(updates.map(|update| (update.bit, update.tied_lanes >> lane & 1 != 0)))
+    /// Applies `updates`, which are sorted by bit and distinct, to the set of each lane. One that stays the same is shared.
+    pub(crate) fn apply_updates(sets: &mut [Self], updates: &[TieUpdate]) {
+        let mut copies = vec![Vec::new(); sets.len()];
+        for updates in updates.chunk_by(|left, right| left.bit / 64 == right.bit / 64) {
+            let (index, mut updated_lanes, mut added) = (updates[0].bit as usize / 64, [0; 64], [0; LANE_COUNT]);
+            for &TieUpdate { bit, lanes, tied_lanes } in updates {
+                updated_lanes[bit as usize % 64] = lanes;
+                iterate_lanes(tied_lanes).for_each(|lane| added[lane] |= 1 << (bit % 64));
+            }
+            for (lane, (set, copy)) in sets.iter().zip(&mut copies).enumerate() {
+                let old = set.0.get(index).copied().unwrap_or(0);
+                let kept = list_word_bits(old, 0).filter(|&bit| updated_lanes[bit as usize] >> lane & 1 == 0);
+                let word = kept.fold(added[lane], |word, bit| word | 1 << bit);
+                if word != old {
+                    copy.extend(if copy.is_empty() { &*set.0 } else { &[] });
+                    copy.resize(copy.len().max(index + 1), 0);
+                    copy[index] = word;
+                }
+            }
+        }
+        for (set, words) in sets.iter_mut().zip(copies).filter(|(_, words)| !words.is_empty()) {
+            *set = Self::from_words(words);
+        }
+    }
+
+    /// Returns the lowest bit of `range` that the set has.
+    #[inline]
+    pub(crate) fn find_bit(&self, Range { mut start, end }: Range<u32>) -> Option<u32> {
+        while start < end {
+            match self.0.get(start as usize / 64)? >> (start % 64) {
+                0 => start = (start | 63) + 1,
+                word => return Some(start + word.trailing_zeros()).filter(|&bit| bit < end),
+            }
+        }
+        None
     }
 
     /// Returns the bits that exactly one of the sets has, in ascending order.
     pub(crate) fn list_differences(&self, other: &Self) -> impl Iterator<Item = u32> {
         let word_count = if Arc::ptr_eq(&self.0, &other.0) { 0 } else { self.0.len().max(other.0.len()) };
         (0..word_count).flat_map(move |index| {
-            let word = self.0.get(index).unwrap_or(&0) ^ other.0.get(index).unwrap_or(&0);
-            let words = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
-            words.take_while(|&word| word != 0).map(move |word| 64 * index as u32 + word.trailing_zeros())
+            list_word_bits(self.0.get(index).unwrap_or(&0) ^ other.0.get(index).unwrap_or(&0), index as u32)
         })
     }
+}
+
+/// Returns the set bits of `word`, which has `index` in its set.
+#[inline]
+fn list_word_bits(word: u64, index: u32) -> impl Iterator<Item = u32> {
+    let words = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+    words.take_while(|&word| word != 0).map(move |word| 64 * index + word.trailing_zeros())
 }

@@ -71,7 +71,10 @@ impl Simulation {
     /// Returns the graph of `model`. It keeps the schedule unless the registers or many routers differ.
     fn derive_graph(&self, model: &Model, translation: &Translation) -> Arc<Graph> {
         let old = self.model();
-        if Arc::ptr_eq(&old.extensions, &model.extensions) && old.network().shares_state_with(model.network()) {
+        if Arc::ptr_eq(&old.extensions, &model.extensions)
+            && old.network().shares_state_with(model.network())
+            && old.multipath().is_some() == model.multipath().is_some()
+        {
             return self.graph.clone();
         } else if let Some(graph) = self.graph.apply_extensions(old, model) {
             return Arc::new(graph);

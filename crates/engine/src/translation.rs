@@ -116,7 +116,7 @@ impl<'a> Translation<'a> {
             let index = maps.slots[old_arc.index()].checked_sub(FIRST_ARC_SLOT)?;
             format.bundles.find_bit(self.new.get_incoming_arcs(router)[index as usize])
         };
-        let ties = Ties::default().set_bits(table.list_ties().filter_map(find_bit).map(|bit| (bit, true)));
+        let ties = Ties::from_bits(table.list_ties().filter_map(find_bit));
         OutdatedTable { table: Arc::new(table.move_routers(format, &maps.runs, patch, findings, ties)), changed_slots }
     }
 }

@@ -521,3 +521,17 @@ fn rules_for_sessions_merge_by_their_direction() {
     assert_replacements(component, [("add 1", "add 4"), ("add 3", "add 5")], false);
     assert_replacements(component, [("add 1", "add 4"), ("add 1", "add 5")], true);
 }
+
+#[test]
+fn edits_of_multipath_merge_unless_a_new_component_may_or_may_not_tie() {
+    let template = "attribute link.w: 1..9\nlet g = distance(max = 9) { originate 0  extend add 1 }\npolicy p = @";
+    let weighted = template.replace('@', "multipath(h, max = m, weight = w)\nlet m = 2\nlet w = link.w");
+    assert_replacements(&weighted, [("m = 2", "m = 4"), ("w = link.w", "w = link.v attribute link.v: 1..9")], false);
+    let nested = template.replace('@', "lex(first)\nlet first = h\nlet x = add 1");
+    assert_replacements(&nested, [("first = h", "first = multipath(h, max = 2)"), ("x = add 1", "x = add 2")], false);
+    assert_replacements(
+        &nested,
+        [("first = h", "first = multipath(h, max = 2)"), ("lex(first)", "lex(g, first)")],
+        true,
+    );
+}

@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use crate::{
     Action, Boundary, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Denial, Hierarchy,
-    Operand, Operation, Span, Value,
+    Multipath, Operand, Operation, Span, Value,
 };
 
 /// A type-checked algebra expression.
@@ -36,6 +36,8 @@ pub enum AlgebraKind {
         component: Component,
     },
     Lex,
+    /// One child, whose weights it leaves as they are.
+    Multipath(Multipath),
     /// The children are `OUTER` and `INNER`. The generated `keep` and reset have the span of this node.
     Scoped {
         condition: Condition,
@@ -66,6 +68,7 @@ impl Algebra {
             AlgebraKind::Base { constructor, .. } => constructor,
             AlgebraKind::Optional { .. } => "optional",
             AlgebraKind::Lex => "lex",
+            AlgebraKind::Multipath(_) => "multipath",
             AlgebraKind::Scoped { .. } => "scoped",
             AlgebraKind::Filter { .. } => "filter",
             AlgebraKind::Union { .. } => "union",
@@ -96,6 +99,14 @@ impl Algebra {
         if let AlgebraKind::Boundary(boundary) = &self.kind { Some(boundary) } else { None }
     }
 
+    /// Returns the first `multipath` within this expression, and its node.
+    pub fn find_multipath(&self) -> Option<(Multipath, &Self)> {
+        match self.kind {
+            AlgebraKind::Multipath(multipath) => Some((multipath, self)),
+            _ => self.children.iter().find_map(Self::find_multipath),
+        }
+    }
+
     /// This expression and all its sub-expressions, each before its operands.
     pub fn list_nodes(&self) -> Vec<&Self> {
         std::iter::once(self).chain(self.children.iter().flat_map(Self::list_nodes)).collect()
@@ -110,7 +121,7 @@ impl Algebra {
             AlgebraKind::Base { component, .. } | AlgebraKind::Optional { component, .. } => {
                 return (vec![component.clone()], Vec::new());
             }
-            AlgebraKind::Lex => {}
+            AlgebraKind::Lex | AlgebraKind::Multipath(_) => {}
             AlgebraKind::Boundary(boundary) => {
                 let (components, denials) = &mut parts[1];
                 boundary.apply_to_operand(components, denials)

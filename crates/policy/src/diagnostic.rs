@@ -84,7 +84,7 @@ impl Diagnostic {
     }
 
     /// Adds a secondary span.
-    pub(crate) fn with_related(mut self, span: Span, label: impl Into<String>) -> Self {
+    pub fn with_related(mut self, span: Span, label: impl Into<String>) -> Self {
         self.related.push(RelatedSpan { span, label: sanitize_text(&label.into()) });
         self
     }

@@ -42,3 +42,6 @@ pub const MAX_DIAGNOSTIC_COUNT: usize = 50;
 pub(crate) fn compute_max_expanded_size(byte_count: usize) -> usize {
     (MAX_EXPANDED_SIZE_PER_BYTE * byte_count).clamp(MAX_EXPANDED_SIZE_OF_SMALL_SOURCES, MAX_EXPANDED_SIZE)
 }
+
+/// The largest `max` of `multipath`.
+pub const MAX_MULTIPATH_LINK_COUNT: u64 = 1024;

@@ -30,9 +30,32 @@ pub struct Program {
     pub components: Vec<Component>,
     /// An extension that meets any of these is prohibited. They do not apply to originations.
     pub denials: Vec<Denial>,
+    /// Without it, a router forwards only to the neighbor whose route it selects.
+    pub multipath: Option<Multipath>,
+}
+
+/// A router forwards over each link whose route ties with the selected one in the first components.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Multipath {
+    /// The number of components that must tie.
+    pub component_count: usize,
+    /// The most links that a router uses: the selected one, then the others in tie-break order.
+    pub max_link_count: usize,
+    /// A positive link attribute, in proportion to which traffic divides. Without it, traffic divides equally.
+    pub weight: Option<AttributeId>,
 }
 
 impl Program {
+    /// Whether both programs forward alike over equal routes in one network.
+    pub fn has_same_multipath(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|program| {
+            program.multipath.map(|Multipath { component_count, max_link_count, weight }| {
+                (component_count, max_link_count, weight.map(|id| &program.attributes[id].name))
+            })
+        });
+        own == other
+    }
+
     /// Whether it spells each symbol as the cells of a network do.
     pub(crate) fn has_normal_symbols(&self) -> bool {
         self.symbols.iter().all(|symbol| metaroute_csv::normalize_unicode(symbol) == *symbol)

@@ -95,6 +95,12 @@ impl Program {
         orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
     }
 
+    /// Whether the weights tie in the components up to the end of `multipath`, or in all if the policy has none.
+    pub fn is_forwarding_tie(&self, left: &Weight, right: &Weight) -> bool {
+        let count = self.multipath.map_or(self.components.len(), |multipath| multipath.component_count);
+        (0..count).all(|id| self.components[id].compare_values(&left.0[id], &right.0[id]).is_eq())
+    }
+
     /// The first component on which the weights do not tie, other than a generated one that changes no selection.
     pub fn find_deciding_component(&self, left: &Weight, right: &Weight) -> Option<ComponentId> {
         let mut written = self

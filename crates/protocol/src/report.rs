@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use metaroute_analysis::{Lookup, PhaseReport, RouteRow};
 pub use metaroute_engine::Totals;
-use metaroute_engine::{Selection, ShardAudit};
+use metaroute_engine::{FibEntry, Selection, ShardAudit};
 use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
@@ -124,8 +124,8 @@ pub struct ViewReport {
     /// The longest time on any member from the last disturbance to quiescence.
     pub convergence_time: Duration,
     pub audit: ShardAudit,
-    /// For [`Query::Routes`]: each live router's selection for each matching destination, in ascending order.
-    pub selections: BTreeMap<RouterId, Vec<Selection>>,
+    /// For [`Query::Routes`]: each live router's entry for each matching destination, in ascending order.
+    pub fib_entries: BTreeMap<RouterId, Vec<FibEntry>>,
 }
 
 impl ViewReport {
@@ -134,7 +134,7 @@ impl ViewReport {
         self.connectivity.merge(other.connectivity);
         self.convergence_time = self.convergence_time.max(other.convergence_time);
         self.audit.merge(&other.audit);
-        self.selections.extend(other.selections);
+        self.fib_entries.extend(other.fib_entries);
     }
 
     /// Converts the totals. `network` must be that of `self.epoch`.
@@ -154,11 +154,11 @@ impl ViewReport {
     /// Assembles the paths for the `lookups` of the query from the next hops. `network` must be that of `self.epoch`.
     pub fn list_routes<'a>(&'a self, network: &'a Network, lookups: &'a [Lookup]) -> impl Iterator<Item = RouteRow> {
         let destinations = find_destinations(network, lookups);
-        let get_version = |router| self.selections.contains_key(&router).then_some(self.version);
+        let get_version = |router| self.fib_entries.contains_key(&router).then_some(self.version);
         metaroute_analysis::list_routes(network, lookups, get_version, move |router, destination| {
-            match (self.selections.get(&router), destinations.binary_search(&destination)) {
-                (Some(selections), Ok(index)) => selections[index],
-                _ => Selection::Prohibited,
+            match (self.fib_entries.get(&router), destinations.binary_search(&destination)) {
+                (Some(entries), Ok(index)) => entries[index].clone(),
+                _ => Selection::Prohibited.into(),
             }
         })
     }

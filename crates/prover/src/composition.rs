@@ -16,7 +16,7 @@ pub(crate) fn derive_effect(program: &Program, algebra: &Algebra) -> Effect {
     let mut operands = algebra.children.iter().map(|child| derive_effect(program, child));
     match &algebra.kind {
         AlgebraKind::Base { component, .. } | AlgebraKind::Optional { component, .. } => summarize(&component.extend),
-        AlgebraKind::Lex | AlgebraKind::Filter { .. } | AlgebraKind::Hierarchy { .. } => {
+        AlgebraKind::Lex | AlgebraKind::Multipath(_) | AlgebraKind::Filter { .. } | AlgebraKind::Hierarchy { .. } => {
             operands.find(|&effect| effect != Effect::NeverImproves).unwrap_or(Effect::NeverImproves)
         }
         // The stage worsens on each session, and is kept on each other link.

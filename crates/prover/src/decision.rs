@@ -11,6 +11,7 @@ use crate::encode::Layout;
 use crate::exploration::explore_routes;
 use crate::hierarchy::{BandFailure, Bands};
 use crate::invariant::{Failure, Verifier, infer_invariant};
+use crate::multipath::FrozenPolicy;
 use crate::search::Search;
 use crate::summary::Effect;
 use crate::violation::Property;
@@ -32,7 +33,11 @@ pub(crate) struct Version<'a> {
 impl<'a> Version<'a> {
     pub(crate) fn new(policy: &'a Policy) -> Self {
         let layout = Layout::new(&policy.program, &policy.algebra);
-        Self { policy, decision: decide_verdict(&layout, &policy.algebra), layout }
+        let mut decision = decide_verdict(&layout, &policy.algebra);
+        if let Some(frozen) = decision.is_accepted().then(|| FrozenPolicy::new(policy)).flatten() {
+            decision.loop_free_branches = frozen.decide_strict_monotonicity();
+        }
+        Self { policy, decision, layout }
     }
 }
 
@@ -41,6 +46,8 @@ impl<'a> Version<'a> {
 pub(crate) struct Decision {
     /// For monotonicity and for strict monotonicity.
     pub findings: [Finding; 2],
+    /// See [`crate::Proof::loop_free_branches`].
+    pub loop_free_branches: Finding,
     /// Empty unless the findings need one.
     pub invariant: Invariant,
     /// The proof is known to assume nothing about the domains of sets and sequences.
@@ -49,15 +56,20 @@ pub(crate) struct Decision {
 
 impl Decision {
     fn from_findings(findings: [Finding; 2]) -> Self {
-        Self { findings, invariant: Invariant::default(), holds_for_any_members: false }
+        Self {
+            findings,
+            loop_free_branches: Finding::Holds,
+            invariant: Invariant::default(),
+            holds_for_any_members: false,
+        }
     }
 
     fn accept_on(invariant: Invariant, holds_for_any_members: bool) -> Self {
-        Self { findings: [Finding::Holds, Finding::Holds], invariant, holds_for_any_members }
+        Self { invariant, holds_for_any_members, ..Self::from_findings([Finding::Holds, Finding::Holds]) }
     }
 
     pub(crate) fn is_accepted(&self) -> bool {
-        matches!(self.findings[1], Finding::Holds)
+        matches!((&self.findings[1], &self.loop_free_branches), (Finding::Holds, Finding::Holds))
     }
 }
 
@@ -79,7 +91,7 @@ impl Memoized for ExactDecision {
 }
 
 /// Proves nothing twice: not for the same policy, nor usually after an edit of its comments, names or lists.
-fn decide_verdict(layout: &Layout, algebra: &Algebra) -> Decision {
+pub(crate) fn decide_verdict(layout: &Layout, algebra: &Algebra) -> Decision {
     if let Some(bands) = Bands::find(algebra) {
         return decide_hierarchy(layout, algebra, &bands);
     }

@@ -28,6 +28,7 @@ mod encode;
 mod exploration;
 mod hierarchy;
 mod invariant;
+mod multipath;
 mod prefix_classes;
 mod proof;
 mod rejection;

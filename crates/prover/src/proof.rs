@@ -24,6 +24,9 @@ pub struct Proof {
     /// If the route can improve, the violation is an improvement and not a tie.
     pub strictly_monotonic: Finding,
     pub isotonic: Finding,
+    /// Whether every extension is worse in the components that tie under `multipath`. It is decided only at the root of a
+    /// strictly monotonic policy.
+    pub loop_free_branches: Finding,
     /// Only at the root: both kinds of monotonicity hold for the weights that satisfy this, and not for all weights.
     pub invariant: Option<Invariant>,
     pub children: Vec<Proof>,
@@ -41,9 +44,9 @@ pub fn prove(policy: &Policy) -> Proof {
 
 /// Omits the sub-expressions that are more than `max_depth` levels below the root.
 pub(crate) fn prove_to_depth(Version { policy, layout, decision }: &Version, max_depth: usize) -> Proof {
-    let Decision { findings, invariant, .. } = decision.clone();
+    let Decision { findings, invariant, loop_free_branches, .. } = decision.clone();
     let proof = prove_algebra(layout, &policy.algebra, Some(findings), max_depth, &mut Budget(WORK_LIMIT));
-    Proof { invariant: (!invariant.is_empty()).then_some(invariant), ..proof }
+    Proof { invariant: (!invariant.is_empty()).then_some(invariant), loop_free_branches, ..proof }
 }
 
 fn prove_algebra(
@@ -63,7 +66,14 @@ fn prove_algebra(
         .iter()
         .filter(|_| max_depth > 0)
         .map(|child| prove_algebra(layout, child, None, max_depth - 1, budget));
-    Proof { monotonic, strictly_monotonic, isotonic, invariant: None, children: children.collect() }
+    Proof {
+        monotonic,
+        strictly_monotonic,
+        isotonic,
+        loop_free_branches: Finding::Holds,
+        invariant: None,
+        children: children.collect(),
+    }
 }
 
 impl Finding {

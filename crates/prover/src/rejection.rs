@@ -9,6 +9,7 @@ use metaroute_policy::{
 };
 
 use crate::hierarchy::Bands;
+use crate::multipath::FrozenPolicy;
 use crate::repair::find_repair;
 use crate::{Finding, Proof, Repair, Violation, Witness, WitnessStep};
 
@@ -33,7 +34,7 @@ impl Rejection {
     /// Explains `proof`, the result of [`crate::prove`]. Returns `None` if the policy is accepted.
     pub fn explain(policy: &Policy, proof: &Proof) -> Option<Self> {
         match &proof.strictly_monotonic {
-            Finding::Holds => None,
+            Finding::Holds => Self::explain_branches(policy, &proof.loop_free_branches),
             Finding::Fails(violation) => Some(Self::from_violation(policy, violation)),
             Finding::Unknown => {
                 let message = format!("the proof that `{}` is strictly monotonic exceeded its budget", policy.name);
@@ -83,6 +84,40 @@ impl Rejection {
             .with_note(describe_path(&witness.path))
             .with_optional_help(help);
         Self { diagnostic, witness: Some(witness), repair }
+    }
+
+    fn explain_branches(policy: &Policy, finding: &Finding) -> Option<Self> {
+        let (multipath, node) = policy.algebra.find_multipath()?;
+        let help = "extend `multipath` over a component that gets worse on every link, such as a hop count";
+        let violation = match finding {
+            Finding::Holds => return None,
+            Finding::Fails(violation) => violation,
+            Finding::Unknown => {
+                let message =
+                    format!("the proof that the branches of `{}` cannot loop exceeded its budget", policy.name);
+                return Some(Self {
+                    diagnostic: Diagnostic::error(node.span, message).with_help(help),
+                    witness: None,
+                    repair: None,
+                });
+            }
+        };
+        let program = &FrozenPolicy::new(policy).expect("only a frozen policy has this finding").program;
+        let after = program.extend(&violation.weights[0], &violation.to_context(program));
+        let witness = build_witness(program, violation, &after.expect("a violation is not prohibited"), None);
+        let culprit = find_culprit(policy, violation, multipath.component_count - 1);
+        let message =
+            format!("`{}` can loop packets: a route can cross a link and still tie in `multipath`", policy.name);
+        let diagnostic = Diagnostic::error(culprit.span, message)
+            .with_label(format!(
+                "`{}` ties, and no earlier component gets worse",
+                program.components[culprit.component].name
+            ))
+            .with_related(node.span, "routers forward over all routes that tie up to here")
+            .with_note(describe_witness(&witness))
+            .with_note("two routers that have this weight and share such a link each send packets to the other")
+            .with_help(help);
+        Some(Self { diagnostic, witness: Some(witness), repair: None })
     }
 
     fn from_wrong_band(policy: &Policy, bands: &Bands, violation: &Violation, after: &Weight) -> Self {

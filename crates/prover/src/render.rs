@@ -42,6 +42,9 @@ impl CheckReport {
             (false, _) if self.properties.strictly_monotonic == Verdict::Unknown => {
                 "is not proved safe, because the proof exceeded its budget"
             }
+            (false, _) if self.properties.strictly_monotonic == Verdict::Holds => {
+                "settles in one state, but the branches of its `multipath` may loop"
+            }
             (false, _) => "may oscillate, loop or settle in more than one state",
             (true, Verdict::Holds) => "is strictly monotonic, so every network settles in one state",
             (true, _) => {
@@ -51,7 +54,11 @@ impl CheckReport {
         };
         let (verdict, style) = (
             if self.accepted { "accepted" } else { "rejected" },
-            self.properties.strictly_monotonic.get_style(use_color),
+            match (self.accepted, self.properties.strictly_monotonic) {
+                (false, Verdict::Holds) => Verdict::Fails,
+                (_, verdict) => verdict,
+            }
+            .get_style(use_color),
         );
         let assumption = match self.accepted && self.derivation.constructor == "external" {
             true => "\nThe network settles once its external routers stop changing their announcements.",

@@ -10,7 +10,7 @@ use crate::encode::Layout;
 impl Hash for Layout<'_> {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let Self { program, probes, insertions, activations } = self;
-        let Program { attributes, symbols, prefix_lists: _, components, denials } = program;
+        let Program { attributes, symbols, prefix_lists: _, components, denials, multipath: _ } = program;
         (probes, insertions, activations, symbols.len(), attributes.len(), denials.len()).hash(state);
         // A pattern reads the text of a community.
         symbols.iter().enumerate().filter(|(_, symbol)| symbol.contains(':')).for_each(|entry| entry.hash(state));

@@ -31,6 +31,9 @@ pub struct RouteRow {
     /// For a lookup by address: the routers that a packet to it visits, separated by spaces.
     #[serde(default)]
     pub forwarding_path: String,
+    /// With `multipath`: the neighbors other than `next_hop` that get packets, separated by spaces.
+    #[serde(default)]
+    pub other_next_hops: String,
 }
 
 /// Why a router selects its route to one destination.
@@ -112,6 +115,8 @@ pub struct Candidate {
 #[serde(rename_all = "snake_case")]
 pub enum CandidateOutcome {
     Selected,
+    /// Is not advertised, but ties under `multipath` and carries a part of the packets.
+    Multipath,
     /// Ranks equal to the selected route and loses the tie-break.
     Tied,
     /// Ranks worse than the selected route.

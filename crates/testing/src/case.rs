@@ -63,6 +63,19 @@ impl RandomCase {
         self.set_policy(edit(self.policy.sources.get_file_text(self.policy.body_span)));
     }
 
+    /// Wraps the policy in `multipath`. At random, a further component then selects among the routes that tie.
+    pub fn add_multipath(&mut self) {
+        let suffix = match self.rng.random() {
+            true => ", distance(max = 1_000) { originate 0  extend add 1 }",
+            false => "",
+        };
+        self.edit_policy(|source| {
+            let (definitions, policy) = source.rsplit_once("\npolicy ").expect("the policy is the last declaration");
+            let (name, body) = policy.split_once('=').expect("a policy has a body");
+            format!("{definitions}\npolicy {name} = lex(multipath({body}, max = 3){suffix})\n")
+        });
+    }
+
     fn set_policy(&mut self, source: String) {
         self.policy = Arc::new(compile_policy(&source));
         self.log.push(format!("# next policy\n{source}"));

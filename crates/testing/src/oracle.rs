@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use metaroute_engine::{Selection, Totals};
+use metaroute_engine::{FibEntry, Selection, Totals};
 use metaroute_network::{ArcContext, ArcId, Bindings, DestinationId, Network, OriginContext, RouterId, hash_text};
 use metaroute_policy::{Program, Weight};
 
@@ -23,6 +23,8 @@ pub struct Oracle {
     network: Network,
     /// Indexed by destination, then by router.
     routes: Vec<Vec<Option<OracleRoute>>>,
+    /// By arc.
+    is_usable: Vec<bool>,
 }
 
 impl Oracle {
@@ -37,7 +39,8 @@ impl Oracle {
         let routes = network
             .list_destinations()
             .map(|destination| solve_destination(program, network, &bindings, destination, &is_arc_usable));
-        Self { network: network.clone(), routes: routes.collect() }
+        let is_usable = network.list_arcs().map(|arc| network.is_arc_up(arc) && is_arc_usable(arc)).collect();
+        Self { network: network.clone(), routes: routes.collect(), is_usable }
     }
 
     /// `None` if `destination` is prohibited at `router`, or `router` is not live.
@@ -49,6 +52,36 @@ impl Oracle {
     pub fn get_selection(&self, router: RouterId, destination: DestinationId) -> Selection {
         let route = self.get_route(router, destination);
         route.map_or(Selection::Prohibited, |route| route.arc.map_or(Selection::Originated, Selection::Learned))
+    }
+
+    /// For each destination, the arcs that tie with the selected arc of their receiver, by receiver and in tie-break order.
+    /// Without `multipath`, those are parallel to it.
+    pub fn list_ties(&self, program: &Program) -> Vec<Vec<ArcId>> {
+        let (network, bindings) = (&self.network, &self.network.bind(program).unwrap());
+        let arcs = network.list_routers().flat_map(|router| network.get_incoming_arcs(router)).copied();
+        let is_tie = |arc: ArcId, destination| {
+            let [route, offered] =
+                [arc, arc.reverse()].map(|arc| self.get_route(network.get_receiver(arc), destination));
+            let selected = route?.arc.filter(|&selected| selected != arc && self.is_usable[arc.index()])?;
+            (program.multipath.is_some() || network.get_sender(selected) == network.get_sender(arc)).then_some(())?;
+            let context = ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) };
+            program.is_forwarding_tie(&program.extend(&offered?.weight, &context).ok()?, &route?.weight).then_some(arc)
+        };
+        network.list_destinations().map(|id| arcs.clone().filter_map(|arc| is_tie(arc, id)).collect()).collect()
+    }
+
+    /// Returns, for each router, its entry for each destination.
+    pub fn list_fib_entries(&self, program: &Program) -> Vec<Vec<FibEntry>> {
+        let network = &self.network;
+        let ties = program.multipath.map(|multipath| (self.list_ties(program), multipath.max_link_count - 1));
+        let create_entry = |router, destination: DestinationId| {
+            let branches = ties.iter().flat_map(|(ties, max_count)| {
+                ties[destination.index()].iter().filter(|&&arc| network.get_receiver(arc) == router).take(*max_count)
+            });
+            FibEntry { selection: self.get_selection(router, destination), branches: branches.copied().collect() }
+        };
+        let list_entries = |router| network.list_destinations().map(|id| create_entry(router, id)).collect();
+        network.list_routers().map(list_entries).collect()
     }
 
     /// Asserts that `get_selection(router, destination)` is the oracle's selection for every pair.

@@ -9,7 +9,7 @@ use super::transit::Avoidance;
 use crate::forwarding::{Forwarding, Owners, PathForest};
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
-use metaroute_network::{DestinationId, RouterId};
+use metaroute_network::{DestinationId, Network, RouterId};
 use metaroute_policy::PrefixList;
 use metaroute_selector::ColumnTypes;
 use metaroute_selector::PrefixTree;
@@ -164,7 +164,7 @@ impl Check {
     }
 
     /// `forest` must hold the values of the check's measure, if it has one.
-    fn list_violations(&self, forest: &mut PathForest, routers: &[RouterId]) -> Vec<Violation> {
+    fn list_violations(&self, network: &Network, forest: &mut PathForest, routers: &[RouterId]) -> Vec<Violation> {
         let intersection: Vec<_>;
         let candidates = match self.list_candidates(routers) {
             candidates if candidates.len() > 8 * self.routers.len() => {
@@ -174,15 +174,16 @@ impl Check {
             candidates => candidates,
         };
         match &self.test {
-            Test::Reachable { is_expected } => {
-                self.filter_routers(candidates, |id| forest.is_delivered(id) != *is_expected)
+            Test::Reachable { is_expected: true } => self.filter_routers(candidates, |id| !forest.is_delivered(id)),
+            Test::Reachable { is_expected: false } => {
+                self.filter_routers(candidates, |id| forest.is_partly_delivered(id))
             }
             Test::Origin(is_allowed) => self.filter_routers(candidates, |id| {
-                forest.get_endpoint(id).is_some_and(|endpoint| !is_allowed[endpoint.index()])
+                forest.list_endpoints(id).any(|endpoint| !is_allowed[endpoint.index()])
             }),
             Test::Prohibited => self.filter_routers(candidates, |id| forest.has_route(id)),
             Test::UnreachableWithoutRoute => {
-                self.filter_routers(candidates, |id| !forest.has_route(id) && forest.is_delivered(id))
+                self.filter_routers(candidates, |id| !forest.has_route(id) && forest.is_partly_delivered(id))
             }
             Test::Sum(limit) => {
                 let mut violations = self.filter_routers(candidates, |id| forest.get_value(id) > *limit);
@@ -194,7 +195,7 @@ impl Check {
             }
             Test::Avoid(set) => {
                 let has_all_routers = routers.len() == self.is_router_checked.len();
-                self.filter_routers(&set.list_crossing_routers(forest, candidates), |id| {
+                self.filter_routers(&set.list_crossing_routers(network, forest, candidates), |id| {
                     has_all_routers || routers.binary_search(&id).is_ok()
                 })
             }
@@ -271,7 +272,7 @@ impl Checks {
         let mut add_result =
             |index, violations: Vec<Violation>| results.extend((!violations.is_empty()).then_some((index, violations)));
         for &index in self.unmeasured_indexes.iter().filter(|&&index| is_selected(index)) {
-            let violations = self.items[index].list_violations(forest, routers);
+            let violations = self.items[index].list_violations(forwarding.network, forest, routers);
             if let Test::Avoid(set) = &self.items[index].test
                 && !violations.is_empty()
                 && is_selected(index + 1)
@@ -301,7 +302,7 @@ impl Checks {
                 }
                 margin = margin.min(limit.checked_sub(highest));
                 for &(_, index) in bounds.take_while(|&&(limit, _)| limit < highest) {
-                    add_result(index, self.items[index].list_violations(forest, routers));
+                    add_result(index, self.items[index].list_violations(forwarding.network, forest, routers));
                 }
             }
             margins.push(margin);

@@ -15,7 +15,7 @@ use std::sync::Arc;
 pub(crate) struct CheckDifference {
     /// The routers of the changed network that are new, or that a selector matches in only one version.
     pub(crate) routers: FixedBitSet,
-    /// The arcs of the changed network that are new, or that a measure reads differently.
+    /// The arcs of the changed network that are new, or that a measure reads differently, or that have another weight.
     pub(crate) arcs: FixedBitSet,
     /// `routers` and the receivers of `arcs`.
     pub(crate) candidates: Vec<RouterId>,
@@ -42,7 +42,7 @@ impl CheckDifference {
             }
         }
         let sets = sets.into_iter().unique_by(|sets| sets.map(|set| Arc::as_ptr(set).addr())).collect_vec();
-        let [base, network] = pair.networks;
+        let ([base, network], models) = (pair.networks, pair.simulations.map(|simulation| simulation.model()));
         let routers: FixedBitSet = (0..network.router_count())
             .filter(|&router| {
                 pair.match_router(NEW, RouterId::from_index(router))
@@ -54,6 +54,7 @@ impl CheckDifference {
             .filter(|&arc| {
                 pair.match_link(NEW, arc).is_none_or(|id| {
                     base.is_arc_up(id) != network.is_arc_up(arc)
+                        || models[OLD].get_link_weight(id) != models[NEW].get_link_weight(arc)
                         || old
                             .measures
                             .iter()
@@ -129,17 +130,18 @@ impl Checks {
     pub(crate) fn has_same_state(
         checks: [&Self; 2],
         index: usize,
-        forests: &[PathForest; 2],
+        (forwardings, forests): (&[Forwarding; 2], &[PathForest; 2]),
         ids: [RouterId; 2],
     ) -> bool {
         match checks.map(|checks| &checks.items[index].test) {
             [Test::Origin(old), Test::Origin(new)] => [(OLD, old), (NEW, new)]
                 .iter()
-                .map(|&(side, is_allowed)| forests[side].get_endpoint(ids[side]).map(|id| is_allowed[id.index()]))
+                .map(|&(side, is_allowed)| forests[side].list_endpoints(ids[side]).all(|id| is_allowed[id.index()]))
                 .all_equal(),
-            [Test::Avoid(old), Test::Avoid(new)] => {
-                old.measure_path(&forests[OLD], ids[OLD]).chain(new.measure_path(&forests[NEW], ids[NEW])).all_equal()
-            }
+            [Test::Avoid(old), Test::Avoid(new)] => old
+                .measure_path(&forwardings[OLD], &forests[OLD], ids[OLD])
+                .chain(new.measure_path(&forwardings[NEW], &forests[NEW], ids[NEW]))
+                .all_equal(),
             _ => true,
         }
     }

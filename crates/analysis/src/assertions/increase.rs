@@ -5,7 +5,7 @@ use super::measure::UNKNOWN_SUM;
 use super::{IncreaseLimit, ROUNDING_MARGIN};
 use crate::correspondence::match_arc;
 use crate::diff::{NEW, OLD};
-use crate::forwarding::{Forwarding, PathForest};
+use crate::forwarding::{Branches, Forwarding, PathForest};
 use itertools::Itertools;
 use metaroute_network::{ArcId, RouterId};
 
@@ -51,12 +51,8 @@ impl SumComparison<'_, '_> {
     /// Returns whether the new path has a link that the old one lacks, other than a parallel one that is known to add no more.
     #[cold]
     fn has_other_link(&self, ids: [RouterId; 2]) -> bool {
-        let [old_arcs, arcs] = [OLD, NEW].map(|side| {
-            self.forests[side]
-                .list_arcs(ids[side])
-                .flat_map(|arc| self.forwardings[side].list_members(arc))
-                .collect_vec()
-        });
+        let [old_arcs, arcs] =
+            [OLD, NEW].map(|side| Branches::new(self.forwardings[side], ids[side]).list_arcs().collect_vec());
         let describe_arc = |side: usize, arc: ArcId| {
             let network = self.forwardings[side].network;
             let ends = [arc, arc.reverse()].map(|arc| network.get_router_name(network.get_receiver(arc)));

@@ -135,12 +135,11 @@ impl<'a> LaneChecker<'a> {
                     check.select_lanes(&mut routers, |id| lanes & !masks[id].delivered)
                 }
                 Test::Reachable { is_expected: false } => {
-                    check.select_lanes(&mut routers, |id| lanes & masks[id].delivered)
+                    check.select_lanes(&mut routers, |id| lanes & masks[id].partly_delivered)
                 }
                 Test::Prohibited => check.select_lanes(&mut routers, |id| lanes & paths.routers[id].routed),
-                Test::UnreachableWithoutRoute => {
-                    check.select_lanes(&mut routers, |id| lanes & masks[id].delivered & !paths.routers[id].routed)
-                }
+                Test::UnreachableWithoutRoute => check
+                    .select_lanes(&mut routers, |id| lanes & masks[id].partly_delivered & !paths.routers[id].routed),
                 Test::Origin(is_allowed) => {
                     let others = origins.iter().filter(|&&(router, _)| !is_allowed[router.index()]);
                     routers.splice(.., others.map(|&(router, originated)| (router, lanes & originated)));

@@ -44,6 +44,10 @@ impl Measure {
     ) -> u64 {
         let is_upstream = |router| forwarding.tables[0].find_origin(router).is_some_and(|origin| origin.is_upstream);
         match self {
+            // Such a forest has an edge for each parallel link.
+            Self::Sum(costs) if forest.has_branches() => {
+                forest.fold_paths(costs, |_| 0, |sum, _, cost| sum.saturating_add(cost))
+            }
             Self::Sum(costs) => forest.fold_paths(
                 costs,
                 |_| 0,

@@ -5,6 +5,7 @@ mod bind;
 mod binding;
 mod check;
 mod difference;
+mod examples;
 
 mod fallback;
 mod increase;

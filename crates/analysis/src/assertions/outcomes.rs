@@ -34,7 +34,10 @@ impl LaneValues {
 /// The lanes in which the path of one router has each property.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PathMasks {
+    /// Every branch delivers the packets.
     pub(crate) delivered: LaneMask,
+    /// Like the other masks: this holds on any branch.
+    pub(crate) partly_delivered: LaneMask,
     /// The route was learned from a peer or provider.
     upstream: LaneMask,
     pub(crate) valley: LaneMask,
@@ -76,15 +79,15 @@ impl LaneOutcomes {
         };
         self.masks.resize(paths.routers.len(), PathMasks::default());
         let masks = &mut self.masks[..];
-        let set_masks = |masks: &mut PathMasks, lanes: LaneMask, values: [LaneMask; 3]| {
-            let targets = [&mut masks.delivered, &mut masks.upstream, &mut masks.valley];
+        let set_masks = |masks: &mut PathMasks, lanes: LaneMask, values: [LaneMask; 4]| {
+            let targets = [&mut masks.delivered, &mut masks.partly_delivered, &mut masks.upstream, &mut masks.valley];
             targets.into_iter().zip(values).for_each(|(target, value)| *target = *target & !lanes | value & lanes);
         };
         for &(router, lanes) in &paths.roots {
-            set_masks(&mut masks[router.index()], lanes, [0; 3]);
+            set_masks(&mut masks[router.index()], lanes, [0; 4]);
             for lane in iterate_lanes(lanes & paths.routers[router.index()].originated) {
                 let [delivered, upstream] = describe_origin(get_forwarding(lane).borrow(), router).map(to_mask);
-                set_masks(&mut masks[router.index()], 1 << lane, [delivered, upstream, 0]);
+                set_masks(&mut masks[router.index()], 1 << lane, [delivered, delivered, upstream, 0]);
             }
         }
         self.sums.resize(checks.measures.len(), Vec::new());
@@ -98,7 +101,7 @@ impl LaneOutcomes {
                 Measure::Valley(triggers) => {
                     let mut valley_lanes = 0;
                     for step in paths.steps() {
-                        let PathMasks { delivered, upstream, valley } = masks[step.sender.index()];
+                        let PathMasks { delivered, partly_delivered, upstream, valley } = masks[step.sender.index()];
                         let [mut first, mut second] = triggers[step.arc.index()].map(to_mask);
                         if mixed_arcs.contains(step.arc.index()) {
                             visit_members(step, &mut |lanes, members| {
@@ -107,7 +110,14 @@ impl LaneOutcomes {
                             });
                         }
                         let valley = valley | upstream & second;
-                        set_masks(&mut masks[step.receiver.index()], step.lanes, [delivered, upstream | first, valley]);
+                        let (own, later_lanes) = (&mut masks[step.receiver.index()], step.later_lanes);
+                        let values = [
+                            delivered & (own.delivered | !later_lanes),
+                            partly_delivered | own.partly_delivered & later_lanes,
+                            upstream | first | own.upstream & later_lanes,
+                            valley | own.valley & later_lanes,
+                        ];
+                        set_masks(own, step.lanes, values);
                         valley_lanes |= valley & step.lanes;
                     }
                     maxima = measure_valleys(valley_lanes);
@@ -211,6 +221,10 @@ fn sum_costs(
                         values.update_lanes(LaneMask::MAX, |lane, value| value.saturating_add(costs.0[lane]));
                     } else {
                         values.update_lanes(LaneMask::MAX, |_, value| value.saturating_add(cost));
+                    }
+                    if step.later_lanes != 0 {
+                        let earlier = &sums[step.receiver.index()];
+                        values.update_lanes(step.later_lanes, |lane, value| value.max(earlier.0[lane]));
                     }
                     sums[step.receiver.index()].update_lanes(step.lanes, |lane, _| values.0[lane]);
                     maxima.update_lanes(step.lanes, |lane, maximum| maximum.max(values.0[lane]));

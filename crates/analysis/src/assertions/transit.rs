@@ -2,8 +2,9 @@
 
 use super::alternatives::AlternativeGraph;
 
-use super::measure::Triggers;
-use crate::forwarding::{LanePaths, PathForest, RouterLanes};
+use super::measure::{SEQUENCE_LIMIT, Triggers, advance_sequence};
+use crate::forwarding::{Branches, Forwarding, LanePaths, PathForest, RouterLanes};
+use crate::path::Path;
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_engine::LaneMask;
@@ -36,8 +37,21 @@ impl Avoidance {
     }
 
     /// Returns the result of [`AvoidedSet::measure_path`] for each set.
-    pub(super) fn measure_path(&self, forest: &PathForest, router: RouterId) -> impl Iterator<Item = u8> {
-        self.0.iter().map(move |set| set.measure_path(forest, router))
+    pub(super) fn measure_path(
+        &self,
+        forwarding: &Forwarding,
+        forest: &PathForest,
+        router: RouterId,
+    ) -> impl Iterator<Item = u8> {
+        self.0.iter().map(move |set| match forest.has_branches() {
+            true => set.find_worst_path(forwarding, router).0 as u8,
+            false => set.measure_path(forest, router),
+        })
+    }
+
+    /// Returns a path from `router` that crosses a set, if any does.
+    pub(super) fn trace_crossing_path(&self, forwarding: &Forwarding, router: RouterId) -> Option<Path> {
+        self.0.iter().rev().map(|set| set.find_worst_path(forwarding, router)).max_by_key(|&(value, _)| value)?.1
     }
 
     /// Sets `routers` to those whose path crosses a set.
@@ -72,8 +86,13 @@ impl Avoidance {
     }
 
     /// Returns the union of the results of [`AvoidedSet::list_crossing_routers`].
-    pub(super) fn list_crossing_routers(&self, forest: &mut PathForest, routers: &[RouterId]) -> Vec<RouterId> {
-        let lists = self.0.iter().map(|set| set.list_crossing_routers(forest, routers));
+    pub(super) fn list_crossing_routers(
+        &self,
+        network: &Network,
+        forest: &mut PathForest,
+        routers: &[RouterId],
+    ) -> Vec<RouterId> {
+        let lists = self.0.iter().map(|set| set.list_crossing_routers(network, forest, routers));
         lists.reduce(|left, right| left.into_iter().merge(right).dedup().collect()).unwrap_or_default()
     }
 }
@@ -125,6 +144,18 @@ impl AvoidedSet {
         has_entered.into()
     }
 
+    /// Extends a result of [`Self::measure_path`] from the sender of `arc` to its receiver.
+    #[inline]
+    fn extend_measure(&self, network: &Network, value: u64, arc: ArcId) -> u64 {
+        let [is_inside, was_inside] = [arc, arc.reverse()].map(|arc| self.is_inside[network.get_receiver(arc).index()]);
+        advance_sequence(value, [is_inside && !was_inside, !is_inside])
+    }
+
+    fn find_worst_path(&self, forwarding: &Forwarding, router: RouterId) -> (u64, Option<Path>) {
+        Branches::new(forwarding, router)
+            .find_worst_path(|_| 0, |value, arc| self.extend_measure(forwarding.network, value, arc))
+    }
+
     /// Sets `routers` to those whose path crosses the set.
     fn find_crossing_lanes(&self, paths: &mut LanePaths, routers: &mut Vec<RouterLanes>) {
         // The paths that are entirely inside have not entered the set.
@@ -133,6 +164,14 @@ impl AvoidedSet {
         if !inner.is_empty() {
             paths.add_subtrees(&mut inner, Some(&self.is_inside));
             inner.sort_unstable();
+        }
+        if paths.has_branches && !inner.is_empty() {
+            // Another branch of such a router may have entered it.
+            routers.splice(.., self.exits.iter().map(|&(arc, _, sender)| (sender, paths.get_arc_lanes(arc.reverse()))));
+            paths.add_subtrees(routers, Some(&self.is_inside));
+            for &(router, lanes) in &*routers {
+                _ = inner.binary_search_by_key(&router, |&(router, _)| router).map(|index| inner[index].1 &= !lanes);
+            }
         }
         routers.clear();
         routers.extend(self.exits.iter().map(|&(arc, receiver, sender)| {
@@ -144,8 +183,12 @@ impl AvoidedSet {
     }
 
     /// Returns those of `routers`, which are loaded and sorted, whose path crosses the set. It may add other routers.
-    fn list_crossing_routers(&self, forest: &mut PathForest, routers: &[RouterId]) -> Vec<RouterId> {
-        if routers.len() * EXITS_PER_PATH < self.exits.len() {
+    fn list_crossing_routers(&self, network: &Network, forest: &mut PathForest, routers: &[RouterId]) -> Vec<RouterId> {
+        if forest.has_branches() {
+            let extend_value = |value, arc, ()| self.extend_measure(network, value, arc);
+            forest.fold_paths(&vec![(); network.arc_count()], |_| 0, extend_value);
+            return routers.iter().copied().filter(|&router| forest.get_value(router) > SEQUENCE_LIMIT).collect();
+        } else if routers.len() * EXITS_PER_PATH < self.exits.len() {
             return routers.iter().copied().filter(|&router| self.measure_path(forest, router) == 2).collect();
         }
         let mut crossing = Vec::new();

@@ -2,7 +2,7 @@
 
 use crate::assertions::CheckDifference;
 use crate::diff::{NEW, OLD, SimulationPair};
-use crate::forwarding::{Forwarding, Origin};
+use crate::forwarding::{Forwarding, Origin, PathForest, Zones};
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::RouterId;
@@ -11,18 +11,23 @@ use metaroute_network::RouterId;
 pub(super) const MAX_VISITED_FRACTION: usize = 3;
 
 /// Returns, in ascending order, the routers of the changed network that may have another match or that `difference` has.
-/// Returns `None` if they are too many, or if the origins or the owners differ.
+/// Returns `None` if they are too many, or if the origins, the owners or the `multipath` differ. `forest` is a buffer for the
+/// changed network.
 pub(super) fn list_heads(
     pair: &SimulationPair,
     difference: &CheckDifference,
     [old, new]: &[Forwarding; 2],
+    forest: &mut PathForest,
 ) -> Option<Vec<RouterId>> {
     let has_same_origins = |old: &[Origin], new: &[Origin]| {
         let translate_origin =
             |origin: &Origin| Some(Origin { router: pair.match_router(OLD, origin.router)?, ..*origin });
         std::ptr::eq(old, new) || old.iter().map(translate_origin).eq(new.iter().copied().map(Some))
     };
-    if !has_same_origins(old.owner, new.owner) || !has_same_origins(old.candidates, new.candidates) {
+    if !pair.has_same_multipath
+        || !has_same_origins(old.owner, new.owner)
+        || !has_same_origins(old.candidates, new.candidates)
+    {
         return None;
     }
     let mut routers = difference.candidates.clone();
@@ -47,10 +52,10 @@ pub(super) fn list_heads(
                 had_route == has_route
                     && match (old_selection, selection) {
                         (Selection::Learned(old_arc), Selection::Learned(arc)) => old
-                            .list_members(old_arc)
+                            .list_hop_arcs(old_arc)
                             .into_iter()
                             .map(Some)
-                            .eq(new.list_members(arc).into_iter().map(match_arc)),
+                            .eq(new.list_hop_arcs(arc).into_iter().map(match_arc)),
                         // A router that originates may now originate another match, with another owner.
                         selections => selections == (Selection::Prohibited, Selection::Prohibited),
                     },
@@ -58,5 +63,8 @@ pub(super) fn list_heads(
         };
         routers.retain(|&router| has_same_match(router) != Some(true));
     }
-    (routers.len() <= new.network.router_count() / MAX_VISITED_FRACTION).then_some(routers)
+    let max_count = new.network.router_count() / MAX_VISITED_FRACTION;
+    (routers.len() <= max_count).then_some(())?;
+    Zones::add_branching_heads(new, forest, &mut routers);
+    (routers.len() <= max_count).then_some(routers)
 }

@@ -6,6 +6,7 @@
 use super::counts::RateChanges;
 use super::side::Side;
 use crate::diff::{NEW, OLD};
+use crate::forwarding::Branches;
 use crate::traffic::{DemandIndex, Division};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
@@ -33,7 +34,7 @@ pub(super) fn list_redivided_targets(sides: [&Side; 2], merged_tree: &PrefixTree
     targets.unwrap_or_default().iter().positions(is_redivided).collect()
 }
 
-/// By the index of a target, the hash of the sender and the hash of a path: the rate that each side delivers.
+/// By the index of a target, the hash of the sender and the hash of all its paths: the rate that each side delivers.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RedividedDemands(BTreeMap<(u32, u64, u64), [Rate; 2]>);
 
@@ -48,14 +49,11 @@ impl RedividedDemands {
                     index.list_demands(destination.index()).filter(|&(target, _)| targets.contains(target as usize))
                 {
                     let forwarding = side.classes.get_forwarding(side.classes.get_class(destination), true);
-                    if let Some(path) =
-                        forwarding.trace_path(demand.router, true).filter(|_| forwarding.delivers_from(demand.router))
-                    {
-                        let path_hash =
-                            path.arcs.iter().map(|&arc| network.get_arc_hash(arc)).fold(0, u64::wrapping_add);
-                        rates.0.entry((target, network.get_origin_hash(demand.router), path_hash)).or_default()
-                            [side_index] += demand.rate;
-                    }
+                    let branches = Branches::new(&forwarding, demand.router);
+                    // Parallel links have one hash.
+                    let hashes = branches.list_arcs().map(|arc| network.get_arc_hash(arc)).sorted_unstable().dedup();
+                    let key = (target, network.get_origin_hash(demand.router), hashes.fold(0, u64::wrapping_add));
+                    rates.0.entry(key).or_default()[side_index] += branches.divide_rate(demand.rate, |_, _| ());
                 }
             }
         }

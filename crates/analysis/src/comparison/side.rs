@@ -222,7 +222,7 @@ impl Side {
             return None;
         }
         let forwardings = sides.map(|(side, id)| side.classes.get_forwarding(Some(side.get_class(id)), true));
-        let heads = list_heads(pair, difference, &forwardings)?;
+        let heads = list_heads(pair, difference, &forwardings, forest)?;
         if heads.is_empty() || !summary.violations.is_empty() {
             return heads.is_empty().then(|| summary.clone());
         }

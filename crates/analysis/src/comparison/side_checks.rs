@@ -54,7 +54,7 @@ impl Side {
                     }
                 };
                 let list_paths = |lane: usize, router| {
-                    let path = block.forwardings[lane].trace_path(router, check.judges_packets);
+                    let path = checks.trace_violation(index, &block.forwardings[lane], router);
                     [Vec::new(), list_names(path.as_ref(), network)]
                 };
                 exemptions.count_lanes(violations, list_prefixes, list_paths, &mut outputs.get_counters(index).new);

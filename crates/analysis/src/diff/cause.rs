@@ -27,6 +27,8 @@ enum Cause {
     Ranked(ComponentId),
     /// The paths tie under the changed policy.
     Tied,
+    /// Both sides permit a branch, and this one does not use it.
+    MissingBranch(usize),
     Unknown,
 }
 
@@ -114,6 +116,10 @@ impl CauseFinder {
         if self.match_router(NEW, router).is_none() {
             return Some(Cause::NewRouter);
         }
+        if let Some(side) = trace.branch_side {
+            let weight = self.evaluate_other_path(1 - side, destinations[1 - side], trace.steps[0][side].as_ref()?);
+            return Some(weight.err().unwrap_or(Cause::MissingBranch(1 - side)));
+        }
         trace.steps.iter().find_map(|paths| self.find_direct_cause(destinations, paths))
     }
 
@@ -190,6 +196,8 @@ fn describe_cause(cause: Cause, [base, changed]: &[Arc<PathEvaluator>; 2]) -> St
             format!("ranked by component {}", changed.policy.program.components[component].name)
         }
         Cause::Tied => "the paths now tie, and the tie-break decides".into(),
+        Cause::MissingBranch(NEW) => "the old path is no longer a branch of `multipath`".into(),
+        Cause::MissingBranch(_) => "the new path ties, and is now a branch of `multipath`".into(),
         Cause::Unknown => "another router on the path selects a different route".into(),
     }
 }

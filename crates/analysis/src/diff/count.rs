@@ -5,6 +5,7 @@ use super::slot_counters::{SlotCounters, SlotLayout};
 use super::summary::{ChangeCounts, DiffOutput};
 use super::trace::ChangeTracer;
 use super::{Change, NEW, OLD, PrefixPair, SimulationPair};
+use crate::ChangeKind;
 use crate::forwarding::PacketClasses;
 use crate::groups::{Groups, has_many_differences};
 use crate::path::get_arc;
@@ -29,6 +30,9 @@ impl Accumulator<'_> {
     /// `group` has one class on each side.
     fn add_group(&mut self, pair: &SimulationPair, group: &[PrefixPair], all_routers: &OnceLock<HashOrder>) {
         let (destinations, weight, network) = (group[0].destinations, group.len() as u64, pair.networks[NEW]);
+        let tables = [OLD, NEW].map(|side| pair.simulations[side].find_table(destinations[side]?));
+        let rebranched = tables[OLD].zip(tables[NEW]).map(|(old, new)| pair.list_rebranched_routers([old, new]));
+        let rebranched = rebranched.unwrap_or_default();
         let (tables, limit) = (pair.find_comparable_tables(destinations), pair.routers.len() / SPARSE_FRACTION);
         let (mut counts, mut changed_routers) = (ChangeCounts::default(), None);
         if let Some(tables) = tables.as_ref().filter(|tables| !has_many_differences(tables.old, tables.new, limit)) {
@@ -38,6 +42,7 @@ impl Accumulator<'_> {
                 self.counters.add_change(router, kind, [old, new].map(get_arc), weight);
                 routers[kind as usize].push(router);
             });
+            routers[ChangeKind::Changed as usize].extend(&rebranched);
             changed_routers = Some(routers.map(|routers| HashOrder::new(network, routers)));
         } else {
             counts = match tables {
@@ -45,6 +50,8 @@ impl Accumulator<'_> {
                 None => self.counters.add_matched_routers(pair, destinations, weight),
             };
         }
+        counts.0[ChangeKind::Changed as usize] += rebranched.len() as u64;
+        rebranched.iter().for_each(|&router| self.counters.add_change(router, ChangeKind::Changed, [None; 2], weight));
         if counts == ChangeCounts::default() {
             return;
         }
@@ -60,7 +67,11 @@ impl Accumulator<'_> {
             };
             let (prefix_network, destination) = get_newest_destination(pair, &part[0]);
             let routers = order.list_routers(prefix_network.get_prefix_hash(destination));
-            let has_changed = |router| changed_routers.is_some() || self.counters.has_changed(router, kind);
+            let has_changed = |router| {
+                changed_routers.is_some()
+                    || self.counters.has_changed(router, kind)
+                    || (kind == ChangeKind::Changed && rebranched.binary_search(&router).is_ok())
+            };
             self.samplers[kind as usize].offer_changes(part[0].prefix, part.len() as u64, routers, has_changed);
         }
     }

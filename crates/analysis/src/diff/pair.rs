@@ -5,6 +5,7 @@ use super::translation::Translation;
 use super::{TablePair, classify_next_hops};
 use crate::ChangeKind;
 use crate::correspondence::has_same_links;
+use crate::forwarding::{Members, TableView};
 use crate::groups::get_table;
 use crate::path::get_next_hop;
 use ipnet::IpNet;
@@ -36,6 +37,7 @@ pub(crate) struct SimulationPair<'a> {
     pub(crate) networks: [&'a Network; 2],
     /// Whether the ids of routers and arcs mean the same on both sides, and the same routers are live.
     pub(crate) has_same_ids: bool,
+    pub(crate) has_same_multipath: bool,
     /// The routers of either side, in name order.
     pub(crate) routers: Vec<RouterPair>,
     /// For each side and each of its routers: the id on the other side.
@@ -60,7 +62,16 @@ impl<'a> SimulationPair<'a> {
         let counterparts =
             [OLD, NEW].map(|side| routers.iter().filter(|ids| ids[side].is_some()).map(|ids| ids[1 - side]).collect());
         let translation = (!has_same_ids).then(|| Translation::new(networks, &counterparts));
-        Self { simulations: [base, changed], networks, has_same_ids, routers, counterparts, translation }
+        let has_same_multipath = base.model().declarations().has_same_multipath(changed.model().declarations());
+        Self {
+            simulations: [base, changed],
+            networks,
+            has_same_ids,
+            has_same_multipath,
+            routers,
+            counterparts,
+            translation,
+        }
     }
 
     /// Appends at least the routers of the changed network whose selections differ between `tables`, each once.
@@ -86,6 +97,51 @@ impl<'a> SimulationPair<'a> {
                 .map(move |arc| self.networks[side].get_receiver(arc))
         });
         routers.extend(old_routers.filter_map(|router| self.match_router(OLD, router)).chain(new_routers));
+    }
+
+    /// Returns [`TableView::list_branch_arcs`] of one router on each side.
+    pub(super) fn list_branch_arcs(&self, tables: [&Table; 2], routers: RouterPair) -> [Members; 2] {
+        [OLD, NEW].map(|side| {
+            let list_arcs =
+                |id| TableView::from_table(tables[side]).list_branch_arcs(self.simulations[side].model(), id);
+            routers[side].map(list_arcs).unwrap_or_default()
+        })
+    }
+
+    /// Returns a side, and one of its `branch_arcs` to a next hop that those of the other side lack.
+    pub(crate) fn find_changed_branch(&self, branch_arcs: &[Members; 2]) -> Option<(usize, ArcId)> {
+        [NEW, OLD].into_iter().find_map(|side| {
+            let is_missing = |&arc: &ArcId| {
+                let next_hop = self.match_router(side, self.networks[side].get_sender(arc));
+                branch_arcs[1 - side].iter().all(|&other| Some(self.networks[1 - side].get_sender(other)) != next_hop)
+            };
+            Some((side, branch_arcs[side].iter().copied().find(is_missing)?))
+        })
+    }
+
+    /// Returns the routers of the changed network that select the same neighbor in both `tables`, but have other next hops.
+    pub(super) fn list_rebranched_routers(&self, tables: [&Table; 2]) -> Vec<RouterId> {
+        let mut routers = Vec::new();
+        if self.simulations.iter().all(|simulation| simulation.model().multipath().is_none()) {
+            return routers;
+        } else if self.has_same_multipath {
+            self.append_rebalanced_routers(tables, &mut routers);
+        } else {
+            let list_receivers =
+                |side: usize| tables[side].list_ties().map(move |arc| self.networks[side].get_receiver(arc));
+            routers.extend(list_receivers(OLD).filter_map(|id| self.match_router(OLD, id)).chain(list_receivers(NEW)));
+        }
+        routers.sort_unstable();
+        routers.dedup();
+        routers.retain(|&router| {
+            self.match_router(NEW, router).is_some_and(|old| {
+                let (ids, selections) =
+                    ([Some(old), Some(router)], [tables[OLD].get_selection(old), tables[NEW].get_selection(router)]);
+                self.classify_change(ids, selections).is_none()
+                    && self.find_changed_branch(&self.list_branch_arcs(tables, ids)).is_some()
+            })
+        });
+        routers
     }
 
     /// Returns the destinations that the changed simulation holds, and the removed ones that the base holds.

@@ -1,6 +1,6 @@
 //! The full diff: one CSV row for each changed route.
 
-use super::TablePair;
+use super::{NEW, OLD, SimulationPair, TablePair};
 use crate::error::{AnalysisError, Result};
 use crate::groups::Groups;
 use crate::path::get_next_hop;
@@ -32,6 +32,8 @@ struct Row {
     kind: ChangeKind,
     /// The old and the new next hop. One that `kind` implies to be missing is 0.
     next_hops: [RouterId; 2],
+    /// The further next hops of `multipath`, unless neither side has any.
+    branches: Option<Box<[Vec<RouterId>; 2]>>,
 }
 
 /// Returns whether each router passes `filter`.
@@ -53,15 +55,24 @@ impl DiffRows {
         let network = proposed.model().network();
         let is_router_selected = select_filtered_routers(filter, proposed.model())?;
         let is_kind_selected = ChangeKind::ALL.map(|kind| filter.kinds.is_empty() || filter.kinds.contains(&kind));
+        let pair = SimulationPair::new(base, proposed);
         let list_rows = |group: &[DestinationId]| {
-            let mut rows = Vec::new();
-            TablePair::new(base, proposed, group[0]).for_each_change(|change| {
-                if is_router_selected[change.router.index()] && is_kind_selected[change.kind as usize] {
-                    let next_hops = [change.old, change.new]
-                        .map(|selection| get_next_hop(network, change.router, selection).unwrap_or(RouterId(0)));
-                    rows.push(Row { router: change.router, kind: change.kind, next_hops });
+            let (mut rows, tables) = (Vec::new(), TablePair::new(base, proposed, group[0]));
+            let mut add_row = |router: RouterId, kind: ChangeKind| {
+                if is_router_selected[router.index()] && is_kind_selected[kind as usize] {
+                    let next_hops = [tables.old, tables.new]
+                        .map(|table| get_next_hop(network, router, table.get_selection(router)).unwrap_or(RouterId(0)));
+                    let arcs = pair.list_branch_arcs([tables.old, tables.new], [Some(router); 2]);
+                    let list_senders = |side: usize| arcs[side].iter().map(|&arc| network.get_sender(arc)).collect();
+                    let branches =
+                        arcs.iter().any(|arcs| !arcs.is_empty()).then(|| [OLD, NEW].map(list_senders).into());
+                    rows.push(Row { router, kind, next_hops, branches });
                 }
-            });
+            };
+            tables.for_each_change(|change| add_row(change.router, change.kind));
+            for router in pair.list_rebranched_routers([tables.old, tables.new]) {
+                add_row(router, ChangeKind::Changed);
+            }
             rows.sort_unstable_by_key(|row| row.router);
             (!rows.is_empty())
                 .then(|| (group.iter().copied().sorted_by_key(|&id| network.get_prefix(id)).collect_vec(), rows))
@@ -116,9 +127,15 @@ struct LineSuffixes {
 fn encode_line_suffixes(rows: &[Row], network: &Network) -> io::Result<LineSuffixes> {
     let get_cell = |router| escape_formula(network.get_router_name(router));
     let mut writer = csv::Writer::from_writer(Vec::new());
-    for &Row { router, kind, next_hops: [old, new] } in rows {
-        let old = if kind == ChangeKind::Gained { "".into() } else { get_cell(old) };
-        let new = if kind == ChangeKind::Lost { "".into() } else { get_cell(new) };
+    for &Row { router, kind, next_hops, ref branches } in rows {
+        let [old, new] =
+            [(OLD, ChangeKind::Gained), (NEW, ChangeKind::Lost)].map(|(side, missing_kind)| match branches {
+                _ if kind == missing_kind => "".into(),
+                None => get_cell(next_hops[side]),
+                Some(branches) => {
+                    std::iter::once(&next_hops[side]).chain(&branches[side]).map(|&id| get_cell(id)).join(" ").into()
+                }
+            });
         writer.write_record(["", &get_cell(router), kind.as_str(), &old, &new])?;
     }
     let text = writer.into_inner().map_err(csv::IntoInnerError::into_error)?;

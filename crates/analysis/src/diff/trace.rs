@@ -5,7 +5,7 @@ use crate::forwarding::PacketClasses;
 use crate::path::Path;
 use ipnet::IpNet;
 use metaroute_engine::{Selection, Table};
-use metaroute_network::RouterId;
+use metaroute_network::{ArcId, RouterId};
 use serde::{Deserialize, Serialize};
 
 /// The most routers at which the cause of one change is sought.
@@ -17,6 +17,8 @@ pub(crate) struct ChangeTrace {
     pub(super) prefix: IpNet,
     /// The old and the new path of the route, then those of a changed router on one of these, and so on.
     pub(super) steps: Vec<[Option<Path>; 2]>,
+    /// If the router selects the same neighbor: the side whose path in the only step is a branch that the other lacks.
+    pub(super) branch_side: Option<usize>,
 }
 
 pub(crate) struct ChangeTracer<'a> {
@@ -39,7 +41,9 @@ impl ChangeTracer<'_> {
     /// Traces the longest match of `prefix` that has changed at `router`.
     pub(crate) fn trace_packets(&self, prefix: IpNet, router: RouterId) -> Option<ChangeTrace> {
         let mut matches = std::iter::successors(Some(prefix), IpNet::supernet).map(|prefix| self.find_routes(prefix));
-        matches.find(|routes| routes.has_changed(router)).map(|routes| routes.trace_change(router))
+        matches
+            .find(|routes| routes.has_changed(router) || routes.find_changed_branch(router).is_some())
+            .map(|routes| routes.trace_change(router))
     }
 }
 
@@ -63,14 +67,29 @@ impl Routes<'_> {
         old != Some(self.get_selection(NEW, router))
     }
 
+    /// Returns [`SimulationPair::find_changed_branch`] if `router` selects the same neighbor on both sides.
+    fn find_changed_branch(&self, router: RouterId) -> Option<(usize, ArcId)> {
+        let (tables, old) = ([self.tables[OLD]?, self.tables[NEW]?], self.pair.match_router(NEW, router)?);
+        let (ids, selections) =
+            ([Some(old), Some(router)], [self.get_selection(OLD, old), self.get_selection(NEW, router)]);
+        self.pair.classify_change(ids, selections).is_none().then_some(())?;
+        self.pair.find_changed_branch(&self.pair.list_branch_arcs(tables, ids))
+    }
+
     /// Each step continues at the changed router that is nearest to the origin.
     fn trace_change(&self, router: RouterId) -> ChangeTrace {
+        let branch = self.find_changed_branch(router);
         let (mut visited, mut steps, mut next) = (Vec::new(), Vec::new(), Some(router));
         while let Some(router) = next.filter(|_| steps.len() < MAX_STEP_COUNT) {
             visited.push(router);
             let routers = [self.pair.match_router(NEW, router), Some(router)];
             let paths = [OLD, NEW].map(|side| {
-                Path::trace(self.pair.networks[side], routers[side]?, |router| self.get_selection(side, router))
+                Path::trace(self.pair.networks[side], routers[side]?, |router| match branch {
+                    Some((branch_side, arc)) if branch_side == side && Some(router) == routers[side] => {
+                        Selection::Learned(arc)
+                    }
+                    _ => self.get_selection(side, router),
+                })
             });
             let list_routers = |side: usize| {
                 paths[side].iter().flat_map(move |path| path.list_routers(self.pair.networks[side]).rev())
@@ -78,9 +97,9 @@ impl Routes<'_> {
             let old_routers = list_routers(OLD).filter_map(|router| self.pair.match_router(OLD, router));
             next = old_routers
                 .chain(list_routers(NEW))
-                .find(|router| self.has_changed(*router) && !visited.contains(router));
+                .find(|router| branch.is_none() && self.has_changed(*router) && !visited.contains(router));
             steps.push(paths);
         }
-        ChangeTrace { prefix: self.prefix, steps }
+        ChangeTrace { prefix: self.prefix, steps, branch_side: branch.map(|(side, _)| side) }
     }
 }

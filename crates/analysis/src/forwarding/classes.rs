@@ -145,13 +145,12 @@ impl PacketClasses {
         let tables = self.list_chain(class).map(|&PacketClass { table_index, ownership, .. }| {
             let (simulation, class) = self.locate_table(table_index);
             let (origins, is_default_route) = (self.owners.get_origins(ownership.origins), ownership.is_default_route);
-            TableView { table: simulation.get_table(class), origins, is_default_route, overrides: &[], failure: None }
+            TableView { origins, is_default_route, ..TableView::from_table(simulation.get_table(class)) }
         });
         let ownership = class.map(|id| self.classes[id as usize].ownership);
         Forwarding {
+            model: self.simulations[0].model(),
             network: self.network(),
-
-            failed_links: &[],
             tables: tables.collect(),
             is_destination,
             owner: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.owner)),

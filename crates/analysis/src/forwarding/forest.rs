@@ -1,9 +1,11 @@
-//! The paths of the packets from some routers, which share their tails.
+//! The paths of the packets from some routers, which share their tails. With `multipath` they also branch.
 
 use super::Forwarding;
 use itertools::{Itertools, izip};
 use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, RouterId};
+use smallvec::SmallVec;
+use std::ops::Range;
 
 /// Values of an endpoint that are no router.
 const NOT_LOADED: RouterId = RouterId(u32::MAX);
@@ -60,9 +62,23 @@ impl SlotDecoder {
     }
 }
 
+/// What a router has besides its selected edge and one endpoint.
+#[derive(Clone, Default)]
+struct Fork {
+    /// Indexes into [`PathForest::tie_edges`].
+    edges: Range<u32>,
+    /// Indexes into [`PathForest::endpoint_sets`]. Empty if all branches have one endpoint.
+    endpoints: Range<u32>,
+}
+
+fn get_items<'a, T>(items: &'a [T], range: &Range<u32>) -> &'a [T] {
+    &items[range.start as usize..range.end as usize]
+}
+
 /// A reusable buffer for one network, in which a function of whole paths costs one step for each router.
 pub(crate) struct PathForest {
-    /// By router, like the next three fields: the router at which its packets end.
+    /// By router, like the next three fields: the router at which its packets end. Of several, one that does not
+    /// deliver them has precedence.
     endpoints: Vec<RouterId>,
     edges: Vec<Edge>,
     has_route: Vec<bool>,
@@ -78,6 +94,11 @@ pub(crate) struct PathForest {
     has_children: bool,
     /// Whether `edges` and `has_route` hold the loaded forwarding for every router.
     is_decoded: bool,
+    /// By router. Empty unless the loaded forwarding has `multipath`.
+    forks: Vec<Fork>,
+    tie_edges: Vec<Edge>,
+    /// Sorted sets of values of `endpoints`.
+    endpoint_sets: Vec<RouterId>,
 }
 
 impl PathForest {
@@ -95,19 +116,24 @@ impl PathForest {
             next_siblings: vec![NOT_LOADED; router_count],
             has_children: false,
             is_decoded: false,
+            forks: Vec::new(),
+            tie_edges: Vec::new(),
+            endpoint_sets: Vec::new(),
         }
     }
 
     /// Replaces the loaded paths with those of `routers`.
     pub(crate) fn load_paths(&mut self, forwarding: &Forwarding, routers: &[RouterId]) {
+        self.forks.resize(if forwarding.is_multipath() { self.endpoints.len() } else { 0 }, Fork::default());
+        self.tie_edges.clear();
+        self.endpoint_sets.clear();
         if routers.len() == self.endpoints.len() && !forwarding.tables.is_empty() {
             self.decode_table(forwarding);
             self.endpoints.fill(NOT_LOADED);
             self.order.clear();
-            self.has_children = false;
-            sort_routers(forwarding, &self.order_hint, &mut self.endpoints, &mut self.order, |router| {
-                self.edges[router.index()]
-            });
+            let routers = std::mem::take(&mut self.order_hint);
+            self.add_paths(forwarding, &routers);
+            self.order_hint = routers;
             return self.order_hint.copy_from_slice(&self.order);
         }
         self.order.drain(..).for_each(|router| self.endpoints[router.index()] = NOT_LOADED);
@@ -121,7 +147,9 @@ impl PathForest {
     /// Loads the paths of `routers` too. `forwarding` must be that of the loaded paths.
     pub(crate) fn add_paths(&mut self, forwarding: &Forwarding, routers: &[RouterId]) {
         self.has_children = false;
-        if self.is_decoded {
+        if self.has_branches() {
+            return self.add_branches(forwarding, routers);
+        } else if self.is_decoded {
             return sort_routers(forwarding, routers, &mut self.endpoints, &mut self.order, |router| {
                 self.edges[router.index()]
             });
@@ -132,6 +160,119 @@ impl PathForest {
             self.edges[router.index()] = Edge::new(forwarding.network, router, selection);
             self.edges[router.index()]
         });
+    }
+
+    /// Whether a loaded router can have several next hops.
+    #[inline]
+    pub(crate) fn has_branches(&self) -> bool {
+        !self.forks.is_empty()
+    }
+
+    /// As [`sort_routers`], with a depth-first search over all next hops.
+    fn add_branches(&mut self, forwarding: &Forwarding, routers: &[RouterId]) {
+        // Each router on the current path, with the indexes into `tie_edges` that remain to be searched.
+        let mut stack = Vec::<(RouterId, Range<u32>)>::new();
+        for &first in routers {
+            let mut router = first;
+            loop {
+                while !self.is_loaded(router) {
+                    let sender = self.load_edges(forwarding, router).sender;
+                    stack.push((router, self.forks[router.index()].edges.clone()));
+                    router = sender;
+                }
+                let Some((last, ties)) = stack.last_mut() else { break };
+                if let Some(index) = ties.next() {
+                    router = self.tie_edges[index as usize].sender;
+                } else {
+                    self.merge_endpoints(*last);
+                    stack.pop();
+                }
+            }
+        }
+    }
+
+    /// Sets the edges of `router`, and a provisional endpoint. Returns the selected edge.
+    #[inline]
+    fn load_edges(&mut self, forwarding: &Forwarding, router: RouterId) -> Edge {
+        if !self.is_decoded {
+            let (selection, has_route) = forwarding.find_match(router);
+            self.has_route[router.index()] = has_route;
+            self.edges[router.index()] = Edge::new(forwarding.network, router, selection);
+        }
+        let (edge, start) = (self.edges[router.index()], self.tie_edges.len() as u32);
+        if edge.arc < ORIGINATED && forwarding.may_have_ties_at(router) {
+            let ties = forwarding.list_hop_arcs(edge.arc);
+            self.tie_edges
+                .extend(ties[1..].iter().map(|&arc| Edge { arc, sender: forwarding.network.get_sender(arc) }));
+        }
+        self.forks[router.index()] = Fork { edges: start..self.tie_edges.len() as u32, endpoints: 0..0 };
+        self.endpoints[router.index()] = get_own_endpoint(forwarding, router, edge);
+        edge
+    }
+
+    /// Gives `router` the endpoints of all its next hops, which are complete, and appends it to `order`.
+    #[inline]
+    fn merge_endpoints(&mut self, router: RouterId) {
+        self.order.push(router);
+        let (sender, ties) = (self.edges[router.index()].sender, self.forks[router.index()].edges.clone());
+        let describe_router = |id: RouterId| (self.endpoints[id.index()], self.forks[id.index()].endpoints.clone());
+        let (mut endpoint, mut range) = describe_router(sender);
+        let others = get_items(&self.tie_edges, &ties).iter().map(|edge| edge.sender);
+        if !ties.is_empty() && others.clone().any(|other| describe_router(other) != (endpoint, range.clone())) {
+            let mut set = SmallVec::<[_; 16]>::new();
+            others.chain([sender]).for_each(|other| set.extend_from_slice(self.get_endpoint_set(other)));
+            set.sort_unstable();
+            set.dedup();
+            let worst = set[set.len() - 1];
+            endpoint = if endpoint.0 < DROPPED_BIT && worst.0 >= DROPPED_BIT { worst } else { endpoint };
+            if set.len() > self.get_endpoint_set(sender).len() {
+                range = self.endpoint_sets.len() as u32..(self.endpoint_sets.len() + set.len()) as u32;
+                self.endpoint_sets.extend(set);
+            }
+        }
+        (self.endpoints[router.index()], self.forks[router.index()].endpoints) = (endpoint, range);
+    }
+
+    #[inline]
+    fn get_endpoint_set(&self, router: RouterId) -> &[RouterId] {
+        match self.forks.get(router.index()).filter(|fork| !fork.endpoints.is_empty()) {
+            Some(fork) => get_items(&self.endpoint_sets, &fork.endpoints),
+            None => std::slice::from_ref(&self.endpoints[router.index()]),
+        }
+    }
+
+    /// Appends to `heads` each loaded router whose next hops differ in the first head on their paths.
+    pub(super) fn add_dividing_routers(&mut self, heads: &mut Vec<RouterId>) {
+        const NO_HEAD: u64 = u64::MAX;
+        self.order.iter().for_each(|&router| self.values[router.index()] = NO_HEAD);
+        heads.iter().for_each(|&head| self.values[head.index()] = head.0.into());
+        for &router in &self.order {
+            if self.values[router.index()] == NO_HEAD {
+                let head = self.values[self.edges[router.index()].sender.index()];
+                let ties = get_items(&self.tie_edges, &self.forks[router.index()].edges);
+                let divides = ties.iter().any(|edge| self.values[edge.sender.index()] != head);
+                heads.extend(divides.then_some(router));
+                self.values[router.index()] = if divides { router.0.into() } else { head };
+            }
+        }
+    }
+
+    /// Returns the routers at whose originations the branches of a loaded router end.
+    #[inline]
+    pub(crate) fn list_endpoints(&self, router: RouterId) -> impl Iterator<Item = RouterId> + Clone {
+        let endpoints = self.get_endpoint_set(router).iter().filter(|&&endpoint| endpoint < NO_MATCH);
+        endpoints.map(|endpoint| RouterId(endpoint.0 & !DROPPED_BIT))
+    }
+
+    #[inline]
+    pub(crate) fn has_several_endpoints(&self, router: RouterId) -> bool {
+        self.get_endpoint_set(router).len() > 1
+    }
+
+    /// Returns whether any branch of a loaded router ends at the owner of the packets.
+    #[inline]
+    pub(crate) fn is_partly_delivered(&self, router: RouterId) -> bool {
+        self.get_endpoint_set(router)[0].0 < DROPPED_BIT
     }
 
     /// Returns the next hop of every router, or the router itself if it has none. `forwarding` must be that of the
@@ -197,19 +338,19 @@ impl PathForest {
         self.endpoints[router.index()] != NOT_LOADED
     }
 
-    /// Returns whether the packets of a loaded router end at their owner.
+    /// Returns whether all branches of a loaded router end at the owner of the packets.
     #[inline]
     pub(crate) fn is_delivered(&self, router: RouterId) -> bool {
         self.endpoints[router.index()].0 < DROPPED_BIT
     }
 
-    /// Returns the arcs of the path of a loaded router.
+    /// Returns the arcs of the selected path of a loaded router.
     #[inline]
     pub(crate) fn list_arcs(&self, router: RouterId) -> impl Iterator<Item = ArcId> + Clone {
         self.list_edges(router).map(|edge| edge.arc)
     }
 
-    /// Returns the routers after a loaded `router` on its path.
+    /// Returns the routers after a loaded `router` on its selected path.
     #[inline]
     pub(crate) fn list_senders(&self, router: RouterId) -> impl Iterator<Item = RouterId> {
         self.list_edges(router).map(|edge| edge.sender)
@@ -252,7 +393,8 @@ impl PathForest {
         }
     }
 
-    /// Folds the `inputs` of the arcs of each loaded path, starting at its endpoint. Returns the highest value.
+    /// Folds the `inputs` of the arcs of each loaded path, starting at its endpoint. A router gets the highest value of its
+    /// branches, so `extend_value` must preserve order. Returns the highest value of all.
     #[inline]
     pub(crate) fn fold_paths<T: Copy>(
         &mut self,
@@ -263,11 +405,16 @@ impl PathForest {
         let (edges, values) = (&self.edges[..], &mut self.values[..self.edges.len()]);
         self.order.iter().fold(0, |maximum, &router| {
             let Edge { arc, sender } = edges[router.index()];
-            let value = match inputs.get(arc.index()) {
+            let mut value = match inputs.get(arc.index()) {
                 Some(&input) => extend_value(values[sender.index()], arc, input),
                 None if arc == ORIGINATED => get_initial_value(router),
                 None => 0,
             };
+            if let Some(fork) = self.forks.get(router.index()) {
+                for &Edge { arc, sender } in get_items(&self.tie_edges, &fork.edges) {
+                    value = value.max(extend_value(values[sender.index()], arc, inputs[arc.index()]));
+                }
+            }
             values[router.index()] = value;
             maximum.max(value)
         })
@@ -277,6 +424,17 @@ impl PathForest {
     #[inline]
     pub(crate) fn get_value(&self, router: RouterId) -> u64 {
         self.values[router.index()]
+    }
+}
+
+/// Returns the endpoint of a router that selects `edge`. For a learned route it is provisionally `NO_MATCH`, which also ends a
+/// loop. Only a table that fails the audit has one.
+#[inline]
+fn get_own_endpoint(forwarding: &Forwarding, router: RouterId, edge: Edge) -> RouterId {
+    match edge.arc {
+        ORIGINATED if forwarding.delivers_at(router) => router,
+        ORIGINATED => RouterId(router.0 | DROPPED_BIT),
+        _ => NO_MATCH,
     }
 }
 
@@ -302,12 +460,7 @@ fn sort_routers(
         }
         let start = order.len() - 1;
         loop {
-            // The provisional `NO_MATCH` also ends a loop, which only a table that fails the audit has.
-            endpoints[router.index()] = match edge.arc {
-                ORIGINATED if forwarding.delivers_at(router) => router,
-                ORIGINATED => RouterId(router.0 | DROPPED_BIT),
-                _ => NO_MATCH,
-            };
+            endpoints[router.index()] = get_own_endpoint(forwarding, router, edge);
             (router, endpoint) = (edge.sender, endpoints[edge.sender.index()]);
             if endpoint != NOT_LOADED {
                 break;

@@ -2,6 +2,7 @@
 //! function of all their paths costs little more than that of one class. See `journal/assertions-in-lanes.md`.
 
 use super::Forwarding;
+use super::view::{Members, TableView};
 use itertools::Itertools;
 use metaroute_engine::{FIRST_ARC_SLOT, LANE_COUNT, LaneMask, Selection, visit_slot_lanes};
 use metaroute_network::{ArcId, Network, RouterId};
@@ -56,6 +57,34 @@ pub(crate) struct LaneStep {
     pub(crate) sender: RouterId,
     pub(crate) arc: ArcId,
     pub(crate) lanes: LaneMask,
+    /// Those of `lanes` in which an earlier step has the same receiver.
+    pub(crate) later_lanes: LaneMask,
+}
+
+/// What one router does in one lane.
+#[derive(PartialEq)]
+pub(crate) struct LaneMatch {
+    /// In tie-break order. Without `multipath` it has only the selected arc.
+    arcs: Members,
+    is_originated: bool,
+    has_route: bool,
+}
+
+impl LaneMatch {
+    #[inline]
+    pub(crate) fn new(forwarding: &Forwarding, router: RouterId) -> Self {
+        let (selection, has_route) = forwarding.find_match(router);
+        let mut arcs = Members::new();
+        match selection {
+            Selection::Learned(arc) if forwarding.is_multipath() => {
+                arcs = forwarding.list_hop_arcs(arc);
+                arcs.sort_unstable_by_key(|&arc| (forwarding.network.get_sender(arc), arc));
+            }
+            Selection::Learned(arc) => arcs.push(arc),
+            _ => {}
+        }
+        Self { arcs, is_originated: selection == Selection::Originated, has_route }
+    }
 }
 
 /// What one router does in each lane.
@@ -75,6 +104,8 @@ pub(crate) struct LanePaths<'a> {
     /// By index of an arc: the lanes in which its receiver forwards over it.
     arc_lanes: Vec<LaneMask>,
     pub(crate) routers: Vec<RouterMasks>,
+    /// Whether a router can have several arcs in one lane.
+    pub(crate) has_branches: bool,
     /// The result of [`Self::sort_paths`]: where the paths end, and their links, each after those of its sender.
     pub(crate) roots: Vec<RouterLanes>,
     steps: Vec<LaneStep>,
@@ -95,6 +126,7 @@ impl<'a> LanePaths<'a> {
             index,
             arc_lanes: vec![0; index.entries.len()],
             routers: vec![RouterMasks::default(); router_count],
+            has_branches: false,
             roots: Vec::new(),
             steps: Vec::new(),
             step_count: 0,
@@ -158,31 +190,44 @@ impl<'a> LanePaths<'a> {
         let is_hub = |&router: &RouterId| index.get_range(router).len() + FIRST_ARC_SLOT as usize > 256;
         for (router, lane) in RouterId::list_first(router_count).filter(is_hub).cartesian_product(0..forwardings.len())
         {
-            self.set_match(router, lane, forwardings[lane].find_match(router));
+            self.set_match(router, lane, &LaneMatch::new(&forwardings[lane], router));
+        }
+        self.has_branches = forwardings[0].is_multipath();
+        for (lane, forwarding) in forwardings.iter().enumerate().filter(|_| self.has_branches) {
+            let max_tie_count = forwarding.model.multipath().map_or(0, |multipath| multipath.max_link_count - 1);
+            for (depth, view) in forwarding.tables.iter().enumerate() {
+                let (mut last_receiver, mut tie_count) = (RouterId(u32::MAX), 0);
+                view.table.list_ties().for_each(|arc| {
+                    let receiver = forwarding.network.get_receiver(arc);
+                    if std::mem::replace(&mut last_receiver, receiver) != receiver {
+                        let has_route = |view: &TableView| view.table.get_selection(receiver) != Selection::Prohibited;
+                        tie_count = if forwarding.tables[..depth].iter().any(has_route) { max_tie_count } else { 0 };
+                    }
+                    self.arc_lanes[index.indexes[arc.index()] as usize] |=
+                        LaneMask::from(tie_count < max_tie_count) << lane;
+                    tie_count += 1;
+                });
+            }
         }
     }
 
     #[inline]
-    pub(crate) fn get_match(&self, router: RouterId, lane: usize) -> (Selection, bool) {
+    pub(crate) fn get_match(&self, router: RouterId, lane: usize) -> LaneMatch {
         let (masks, has_lane) = (self.routers[router.index()], |lanes: LaneMask| lanes >> lane & 1 != 0);
-        let selection = match self.index.get_range(router).find(|&index| has_lane(self.arc_lanes[index])) {
-            Some(index) => Selection::Learned(self.index.entries[index].arc),
-            None if has_lane(masks.originated) => Selection::Originated,
-            None => Selection::Prohibited,
-        };
-        (selection, has_lane(masks.routed))
+        let indexes = self.index.get_range(router).filter(|&index| has_lane(self.arc_lanes[index]));
+        let arcs = indexes.map(|index| self.index.entries[index].arc).collect();
+        LaneMatch { arcs, is_originated: has_lane(masks.originated), has_route: has_lane(masks.routed) }
     }
 
-    /// Sets the result of [`Forwarding::find_match`] in one lane.
     #[inline]
-    pub(crate) fn set_match(&mut self, router: RouterId, lane: usize, (selection, has_route): (Selection, bool)) {
+    pub(crate) fn set_match(&mut self, router: RouterId, lane: usize, found: &LaneMatch) {
         let set_lane = |lanes: &mut LaneMask, is_set| *lanes = *lanes & !(1 << lane) | LaneMask::from(is_set) << lane;
         self.arc_lanes[self.index.get_range(router)].iter_mut().for_each(|lanes| set_lane(lanes, false));
         let masks = &mut self.routers[router.index()];
-        set_lane(&mut masks.routed, has_route);
-        set_lane(&mut masks.originated, selection == Selection::Originated);
-        set_lane(&mut masks.learned, matches!(selection, Selection::Learned(_)));
-        if let Selection::Learned(arc) = selection {
+        set_lane(&mut masks.routed, found.has_route);
+        set_lane(&mut masks.originated, found.is_originated);
+        set_lane(&mut masks.learned, !found.arcs.is_empty());
+        for &arc in &found.arcs {
             let index = self.index.indexes[arc.index()] as usize;
             self.arc_lanes[index] |= 1 << lane;
             self.routers[self.index.entries[index].sender.index()].transit |= 1 << lane;
@@ -219,12 +264,20 @@ impl<'a> LanePaths<'a> {
                     self.steps.resize(2 * (self.step_count + arcs.len()), LaneStep::default());
                 }
                 let (steps, mut count) = (&mut self.steps[..], self.step_count);
-                for (&ArcEntry { arc, sender, .. }, arc_lanes) in arcs.clone() {
-                    let ready = pending & arc_lanes & !self.marks[sender.index()][PENDING];
-                    steps[count] = LaneStep { receiver: router, sender, arc, lanes: ready };
-                    count += usize::from(ready != 0);
-                    pending &= !ready;
+                // The steps of one lane of a router are consecutive, so it waits for all its next hops.
+                let (mut unblocked, mut done) = (pending, 0);
+                if self.has_branches {
+                    for (entry, arc_lanes) in arcs.clone() {
+                        unblocked &= !(arc_lanes & self.marks[entry.sender.index()][PENDING]);
+                    }
                 }
+                for (&ArcEntry { arc, sender, .. }, arc_lanes) in arcs.clone() {
+                    let ready = unblocked & arc_lanes & !self.marks[sender.index()][PENDING];
+                    steps[count] = LaneStep { receiver: router, sender, arc, lanes: ready, later_lanes: ready & done };
+                    count += usize::from(ready != 0);
+                    done |= ready;
+                }
+                pending &= !done;
                 self.step_count = count;
                 let (marks, missing) = (&mut self.marks[router.index()], lanes & pending);
                 *marks = [pending, marks[UNVISITED] & pending & !lanes];

@@ -3,7 +3,11 @@
 //! A router that has no route to a destination forwards its packets by the longest covering route. The next hop has
 //! that route too, so the match never gets shorter along a path. Hence packets cannot loop, only the first router
 //! can lack a match, and from a router that has the destination's own route they follow that route's path.
+//!
+//! With `multipath` the paths of a router branch. Packets are delivered only if every branch delivers them, and a measure is
+//! that of the worst branch.
 
+mod branches;
 mod classes;
 mod forest;
 mod lanes;
@@ -11,9 +15,10 @@ mod owners;
 mod view;
 mod zones;
 
+pub(crate) use branches::Branches;
 pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
-pub(crate) use lanes::{ArcIndex, LanePaths, LaneStep, RouterLanes};
+pub(crate) use lanes::{ArcIndex, LaneMatch, LanePaths, LaneStep, RouterLanes};
 pub(crate) use owners::{CLASS_COLUMN, Origin, Owners, find_owner};
-pub(crate) use view::{Forwarding, TableView};
+pub(crate) use view::{Forwarding, Members, TableView};
 pub(crate) use zones::Zones;

@@ -1,13 +1,15 @@
 //! The forwarding of one prefix: each router's next hops, and the outcome at the end of a path.
 
+use super::Branches;
 use super::owners::Origin;
 use crate::PacketOutcome;
-use crate::path::{Path, follow_selections};
-use metaroute_engine::{ClassId, FailureSweeper, Selection, Table};
-use metaroute_network::{ArcId, LinkId, Network, RouterId};
-use smallvec::{SmallVec, smallvec};
+use crate::path::{Path, follow_selections, get_arc};
+use itertools::Itertools;
+use metaroute_engine::{Model, Selection, Table};
+use metaroute_network::{ArcId, Demand, Network, Rate, RouterId};
+use smallvec::SmallVec;
 
-/// The arcs among which a router divides some packets equally, in row order.
+/// Arcs among which a router divides some packets: the selected one, then the others in tie-break order.
 pub(crate) type Members = SmallVec<[ArcId; 4]>;
 
 /// The routes to one destination.
@@ -19,11 +21,16 @@ pub(crate) struct TableView<'a> {
     pub(crate) is_default_route: bool,
     /// Selections that replace those of `table`, sorted by router.
     pub(crate) overrides: &'a [(RouterId, Selection)],
-    /// Under a failure: the sweeper that has the ties, the index of the failure, and the class of `table`.
-    pub(crate) failure: Option<(&'a FailureSweeper<'a>, usize, ClassId)>,
+    /// The arcs that are a tie either here or in `table`, sorted by receiver.
+    pub(crate) changed_ties: &'a [ArcId],
 }
 
-impl TableView<'_> {
+impl<'a> TableView<'a> {
+    /// Returns a view that has only routes, and no origins.
+    pub(crate) fn from_table(table: &'a Table) -> Self {
+        Self { table, origins: &[], is_default_route: false, overrides: &[], changed_ties: &[] }
+    }
+
     #[inline]
     fn get_selection(&self, router: RouterId) -> Selection {
         match self.overrides.binary_search_by_key(&router, |&(router, _)| router) {
@@ -32,9 +39,36 @@ impl TableView<'_> {
         }
     }
 
+    /// Returns the `selected` arc of a router, and those of its ties that the router uses.
     #[inline]
-    fn is_tie(&self, arc: ArcId) -> bool {
-        self.failure.map_or_else(|| self.table.is_tie(arc), |(sweeper, index, class)| sweeper.is_tie(index, class, arc))
+    pub(crate) fn list_hop_arcs(&self, model: &Model, selected: ArcId) -> Members {
+        let (network, mut arcs) = (model.network(), Members::from_buf_and_len([selected; _], 1));
+        let receiver = network.get_receiver(selected);
+        self.table.list_ties_at(receiver).for_each(|arc| arcs.push(arc));
+        if !self.changed_ties.is_empty() {
+            let start = self.changed_ties.partition_point(|&arc| network.get_receiver(arc) < receiver);
+            let changed = self.changed_ties[start..].iter().take_while(|&&arc| network.get_receiver(arc) == receiver);
+            for &arc in changed {
+                match arcs[1..].iter().position(|&other| other == arc) {
+                    Some(index) => _ = arcs.remove(index + 1),
+                    None => arcs.extend((!self.table.is_tie(arc)).then_some(arc)),
+                }
+            }
+            arcs[1..].sort_unstable_by_key(|&arc| (network.get_sender(arc), arc));
+        }
+        arcs.truncate(model.multipath().map_or(usize::MAX, |multipath| multipath.max_link_count));
+        arcs
+    }
+
+    /// Returns one arc to each next hop of `router` other than the neighbor whose route it selects, in name order.
+    pub(crate) fn list_branch_arcs(&self, model: &Model, router: RouterId) -> Members {
+        let (Some(_), Selection::Learned(selected)) = (model.multipath(), self.get_selection(router)) else {
+            return Members::new();
+        };
+        let get_sender = |arc: &ArcId| model.network().get_sender(*arc);
+        let arcs =
+            self.list_hop_arcs(model, selected).into_iter().filter(|arc| get_sender(arc) != get_sender(&selected));
+        arcs.dedup_by(|left, right| get_sender(left) == get_sender(right)).collect()
     }
 
     #[inline]
@@ -46,10 +80,8 @@ impl TableView<'_> {
 /// How every router forwards the packets of one prefix.
 #[derive(Clone)]
 pub(crate) struct Forwarding<'a> {
+    pub(crate) model: &'a Model,
     pub(crate) network: &'a Network,
-
-    /// The links that a sweep has failed.
-    pub(crate) failed_links: &'a [LinkId],
     /// The tables that match, longest first.
     pub(crate) tables: SmallVec<[TableView<'a>; 2]>,
     /// Whether the prefix is a destination, so that the first table is its own.
@@ -75,18 +107,63 @@ impl Forwarding<'_> {
         (Selection::Prohibited, false)
     }
 
-    /// Returns the arcs that carry the packets where a router selects `arc` for them: that one and its ties.
+    #[inline]
+    pub(crate) fn is_multipath(&self) -> bool {
+        self.model.multipath().is_some()
+    }
+
+    /// Returns the arcs that carry the packets where a router has `selected` an arc for them: that one and its ties.
+    #[inline]
+    pub(crate) fn list_hop_arcs(&self, selected: ArcId) -> Members {
+        let receiver = self.network.get_receiver(selected);
+        match self.may_have_ties_at(receiver) {
+            true => self.list_tied_arcs(receiver, selected),
+            false => Members::from_buf_and_len([selected; _], 1),
+        }
+    }
+
+    /// Returns false only if `router` forwards over at most one arc.
+    #[inline]
+    pub(crate) fn may_have_ties_at(&self, router: RouterId) -> bool {
+        self.tables.iter().any(|view| !view.changed_ties.is_empty() || view.table.has_ties_at(router))
+    }
+
+    /// Returns at least the routers that forward over several arcs. One may repeat.
+    pub(crate) fn list_tied_routers(&self) -> impl Iterator<Item = RouterId> {
+        let arcs = self.tables.iter().flat_map(|view| view.table.list_ties().chain(view.changed_ties.iter().copied()));
+        arcs.map(|arc| self.network.get_receiver(arc)).dedup()
+    }
+
+    fn list_tied_arcs(&self, receiver: RouterId, selected: ArcId) -> Members {
+        let (last, longer) = self.tables.split_last().expect("a table matches");
+        let view = longer.iter().find(|view| view.get_selection(receiver) != Selection::Prohibited).unwrap_or(last);
+        view.list_hop_arcs(self.model, selected)
+    }
+
+    /// Returns the arcs over which `router` forwards the packets.
+    #[inline]
+    pub(crate) fn list_next_arcs(&self, router: RouterId) -> Members {
+        get_arc(self.find_match(router).0).map(|selected| self.list_hop_arcs(selected)).unwrap_or_default()
+    }
+
+    /// Returns the arcs that carry the packets between the routers of `arc`, which is one of them.
     #[inline]
     pub(crate) fn list_members(&self, arc: ArcId) -> Members {
-        if !self.tables[0].table.has_parallel_arc(arc) {
-            return smallvec![arc];
+        if !self.is_multipath() {
+            return self.list_hop_arcs(arc);
         }
-        let (receiver, (last, longer)) =
-            (self.network.get_receiver(arc), self.tables.split_last().expect("a table matches"));
-        let view = longer.iter().find(|view| view.get_selection(receiver) != Selection::Prohibited).unwrap_or(last);
-        let is_member =
-            |&other: &ArcId| other == arc || (view.is_tie(other) && !self.failed_links.contains(&other.link()));
-        self.network.find_arcs(receiver, self.network.get_sender(arc)).iter().copied().filter(is_member).collect()
+        let receiver = self.network.get_receiver(arc);
+        if !self.may_have_ties_at(receiver) {
+            return Members::from_buf_and_len([arc; _], 1);
+        }
+        let mut arcs = self.list_next_arcs(receiver);
+        arcs.retain(|other| self.network.get_sender(*other) == self.network.get_sender(arc));
+        arcs
+    }
+
+    /// Returns [`TableView::list_branch_arcs`] for the routes to the prefix itself.
+    pub(crate) fn list_branch_arcs(&self, router: RouterId) -> Members {
+        if self.is_destination { self.tables[0].list_branch_arcs(self.model, router) } else { Members::new() }
     }
 
     /// Returns the selection of `router` for the prefix itself.
@@ -94,8 +171,14 @@ impl Forwarding<'_> {
         if self.is_destination { self.tables[0].get_selection(router) } else { Selection::Prohibited }
     }
 
-    /// Returns the path of the packets if `follows_packets`, and otherwise that of the route.
+    /// Returns the path of the packets if `follows_packets`, and otherwise that of the route. Of several branches, it
+    /// prefers one that does not deliver the packets.
     pub(crate) fn trace_path(&self, router: RouterId, follows_packets: bool) -> Option<Path> {
+        if follows_packets && self.is_multipath() {
+            return Branches::new(self, router)
+                .find_worst_path(|end| (!self.delivers_at(end)).into(), |value, _| value)
+                .1;
+        }
         Path::trace(self.network, router, |router| match follows_packets {
             true => self.find_match(router).0,
             false => self.get_route(router),
@@ -129,25 +212,33 @@ impl Forwarding<'_> {
         }
     }
 
-    /// Follows the packets from one router, and visits the selected arc of each hop. A [`super::PathForest`] is faster for many.
+    /// Follows the selected path from one router, and visits each arc. Returns whether it delivers the packets.
     #[inline]
-    pub(crate) fn follow_packets(&self, router: RouterId, mut visit: impl FnMut(ArcId)) -> PacketOutcome {
+    fn follow_packets(&self, router: RouterId, mut visit: impl FnMut(ArcId)) -> bool {
         let last = follow_selections(self.network, router, |router| self.find_match(router).0)
             .inspect(|&arc| visit(arc))
             .last();
-        self.find_outcome(last.map_or(router, |arc| self.network.get_sender(arc)))
+        self.delivers_at(last.map_or(router, |arc| self.network.get_sender(arc)))
     }
 
+    /// Returns whether every branch from `router` delivers the packets. A [`super::PathForest`] is faster for many routers.
     pub(crate) fn delivers_from(&self, router: RouterId) -> bool {
-        self.follow_packets(router, drop) == PacketOutcome::Delivered
+        match self.is_multipath() {
+            true => Branches::new(self, router).list_endpoints().all(|endpoint| self.delivers_at(endpoint)),
+            false => self.follow_packets(router, drop),
+        }
     }
 
-    /// Visits each arc that carries the packets from `router`, with the number of arcs among which its hop divides them.
+    /// Visits each arc that carries `demand`, with its rate as a dividend and a divisor. Returns the rate that is delivered.
     #[inline]
-    pub(crate) fn visit_loaded_arcs(&self, router: RouterId, mut visit: impl FnMut(ArcId, u32)) -> PacketOutcome {
-        self.follow_packets(router, |arc| {
-            let members = self.list_members(arc);
-            members.iter().for_each(|&arc| visit(arc, members.len() as u32));
-        })
+    pub(crate) fn forward_demand(&self, demand: Demand, mut visit: impl FnMut(ArcId, Rate, u32)) -> Rate {
+        if self.is_multipath() {
+            return Branches::new(self, demand.router).divide_rate(demand.rate, |arc, rate| visit(arc, rate, 1));
+        }
+        let is_delivered = self.follow_packets(demand.router, |arc| {
+            let members = self.list_hop_arcs(arc);
+            members.iter().for_each(|&arc| visit(arc, demand.rate, members.len() as u32));
+        });
+        if is_delivered { demand.rate } else { 0 }
     }
 }

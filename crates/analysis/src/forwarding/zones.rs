@@ -1,6 +1,7 @@
 //! Divides the routers of one forwarding by the first *head*, one of some given routers, on the path of each.
 
 use super::{Forwarding, PathForest};
+use fixedbitset::FixedBitSet;
 use metaroute_engine::Selection;
 use metaroute_network::{Network, RouterId};
 
@@ -32,7 +33,19 @@ impl Zones {
         }
     }
 
-    /// Finds the zones of `heads`. Those that fail `is_needed` may be incomplete. `forest` must have `forwarding` loaded.
+    /// Adds to the sorted `heads` each router whose branches lead into different zones, so that all packets of a zone pass its
+    /// head. It replaces the paths of `forest`.
+    pub(crate) fn add_branching_heads(forwarding: &Forwarding, forest: &mut PathForest, heads: &mut Vec<RouterId>) {
+        if forwarding.is_multipath() && !heads.is_empty() {
+            let routers = list_tied_upstream_routers(forwarding, heads);
+            forest.load_paths(forwarding, &routers.unwrap_or_else(|| forwarding.list_tied_routers().collect()));
+            forest.add_dividing_routers(heads);
+            heads.sort_unstable();
+        }
+    }
+
+    /// Finds the zones of `heads`, which must be a result of [`Self::add_branching_heads`].
+    /// Those that fail `is_needed` may be incomplete. `forest` must have `forwarding` loaded.
     pub(crate) fn load_zones(
         &mut self,
         forwarding: &Forwarding,
@@ -124,4 +137,24 @@ impl Zones {
             false => self.labeled.iter().for_each(|&router| visit_router(router)),
         }
     }
+}
+
+/// Returns at least the routers that have several next hops and a path through one of `heads`, unless the search would cost
+/// more than a pass over all routers.
+fn list_tied_upstream_routers(forwarding: &Forwarding, heads: &[RouterId]) -> Option<Vec<RouterId>> {
+    let (network, mut pending, mut tied) = (forwarding.network, heads.to_vec(), Vec::new());
+    let mut budget = MIN_NEIGHBOR_BUDGET.max(network.router_count() / ROUTERS_PER_NEIGHBOR);
+    let mut visited = FixedBitSet::with_capacity(network.router_count());
+    visited.extend(heads.iter().map(|&head| head.index()));
+    while let Some(router) = pending.pop() {
+        budget = budget.checked_sub(network.get_incoming_arcs(router).len())?;
+        for &arc in network.get_incoming_arcs(router) {
+            let (neighbor, arcs) = (network.get_sender(arc), forwarding.list_next_arcs(network.get_sender(arc)));
+            if arcs.contains(&(arc.reverse())) && !visited.put(neighbor.index()) {
+                pending.push(neighbor);
+                tied.extend((arcs.len() > 1).then_some(neighbor));
+            }
+        }
+    }
+    Some(tied)
 }

@@ -4,10 +4,10 @@ use super::failed_paths::{PathTracker, list_lane_routers};
 use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::output::FailureOutput;
-use super::routes::list_paths;
 use super::side::{CHANGE, Side};
 use crate::assertions::{Checks, Violation, ViolationScreen};
 use crate::forwarding::{Forwarding, PathForest, RouterLanes};
+use crate::path::list_names;
 use itertools::Itertools;
 use metaroute_network::RouterId;
 
@@ -102,7 +102,10 @@ impl<'a> PathChecker<'a> {
                 };
                 if side_index == CHANGE {
                     let route = (prefixes.lowest, new.network.get_router_name(worst.router));
-                    let list_paths = || list_paths([&old, &new], worst.router, checks.items[index].judges_packets);
+                    let list_paths = || {
+                        let trace_path = |forwarding| checks.trace_violation(index, forwarding, worst.router);
+                        [&old, &new].map(|forwarding| list_names(trace_path(forwarding).as_ref(), new.network))
+                    };
                     output.violations.get_counters(index).new.refused.add_routes(
                         count,
                         worst.get_measured_value(),

@@ -4,7 +4,6 @@ use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::side::{BASE, CHANGE, Side};
 use crate::forwarding::{PacketClassId, PathForest, Zones};
-use crate::path::get_next_hop;
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_network::RouterId;
@@ -24,10 +23,12 @@ struct GroupDifference {
 pub(super) struct IntactDifference(Vec<GroupDifference>);
 
 impl IntactDifference {
-    /// Returns `None` unless there are two `sides` that differ only in their policies.
+    /// Returns `None` unless there are two `sides` that differ only in their policies, and not in `multipath`.
     pub(super) fn new(sides: &[Side], batch: &[Group]) -> Option<Self> {
         let [side, base] = sides else { return None };
         let network = Some(side.network()).filter(|_| Arc::ptr_eq(&side.index, &base.index))?;
+        let [model, base_model] = [side, base].map(|side| side.classes.simulations[0].model());
+        model.declarations().has_same_multipath(base_model.declarations()).then_some(())?;
         let (mut forest, mut zones) = (PathForest::new(network), Zones::new(network));
         let compare_group = |group: &Group| {
             let classes = [group.class, group.base_class?];
@@ -38,13 +39,10 @@ impl IntactDifference {
                 heads.extend(view.table.list_tie_differences(base_view.table).map(|arc| network.get_receiver(arc)));
             }
             let mut routers = Vec::new();
+            let mut heads = heads.into_iter().sorted_unstable().dedup().collect_vec();
+            Zones::add_branching_heads(&forwardings[CHANGE], &mut forest, &mut heads);
             forest.load_paths(&forwardings[CHANGE], &[]);
-            zones.load_zones(
-                &forwardings[CHANGE],
-                &mut forest,
-                &heads.into_iter().sorted_unstable().dedup().collect_vec(),
-                |_| true,
-            );
+            zones.load_zones(&forwardings[CHANGE], &mut forest, &heads, |_| true);
             zones.visit_members(|router, _| routers.push(router));
             let mut visited_routers = FixedBitSet::new();
             for forwarding in &forwardings {
@@ -80,8 +78,9 @@ impl GroupDifference {
         !self.differing_routers.is_empty() && routers.peek().is_some() && {
             let forwarding = side.get_forwarding(class);
             let joins_differing_path = |router: RouterId| {
-                let next_hop = get_next_hop(forwarding.network, router, forwarding.find_match(router).0);
-                next_hop.is_some_and(|next_hop| self.differing_routers.contains(next_hop.index()))
+                let mut next_hops =
+                    forwarding.list_next_arcs(router).into_iter().map(|arc| forwarding.network.get_sender(arc));
+                next_hops.any(|next_hop| self.differing_routers.contains(next_hop.index()))
             };
             routers.any(|router| self.visited_routers.contains(router.index()) || joins_differing_path(router))
         }

@@ -2,10 +2,10 @@
 
 use super::failed_side::FailedSide;
 use super::side::Side;
-use crate::forwarding::{LanePaths, PacketClassId, RouterLanes};
+use crate::forwarding::{LaneMatch, LanePaths, PacketClassId, RouterLanes};
 
 use itertools::Itertools;
-use metaroute_engine::{LaneMask, Selection};
+use metaroute_engine::LaneMask;
 use metaroute_network::RouterId;
 
 /// The paths of a packet class in each lane, under the failure of the last `apply_failure`.
@@ -15,7 +15,7 @@ pub(super) struct FailedPaths<'a> {
     /// The routers, failed ones included, from which the packets or the route may take another path.
     pub(super) affected_routers: Vec<RouterLanes>,
     /// The router, the lane and the intact match of each changed selection.
-    undo_log: Vec<(RouterId, usize, (Selection, bool))>,
+    undo_log: Vec<(RouterId, usize, LaneMatch)>,
 }
 
 impl<'a> FailedPaths<'a> {
@@ -26,14 +26,14 @@ impl<'a> FailedPaths<'a> {
     }
 
     pub(super) fn apply_failure(&mut self, side: &FailedSide) {
-        self.undo_log.drain(..).for_each(|(router, lane, intact)| self.paths.set_match(router, lane, intact));
+        self.undo_log.drain(..).for_each(|(router, lane, intact)| self.paths.set_match(router, lane, &intact));
         self.affected_routers.clear();
         for (lane, &class) in self.classes.iter().enumerate().filter(|&(_, &class)| side.affects_class(Some(class))) {
             let forwarding = side.get_forwarding(class);
             for router in side.list_changed_routers(class) {
-                let (old, new) = (self.paths.get_match(router, lane), forwarding.find_match(router));
+                let (old, new) = (self.paths.get_match(router, lane), LaneMatch::new(&forwarding, router));
                 if old != new {
-                    self.paths.set_match(router, lane, new);
+                    self.paths.set_match(router, lane, &new);
                     self.undo_log.push((router, lane, old));
                     self.affected_routers.push((router, 1 << lane));
                 }

@@ -14,7 +14,6 @@ pub(super) struct FailedSide<'a> {
     /// One for each of the side's simulations that holds a table in use.
     sweepers: [Option<FailureSweeper<'a>>; 2],
     failures: Vec<&'a Failure>,
-    failure_index: Option<usize>,
     pub(super) failure: &'a Failure,
     /// By table index.
     effects: Vec<TableEffect>,
@@ -27,7 +26,7 @@ pub(super) struct FailedSide<'a> {
 pub(super) struct TableEffect {
     /// Sorted by router.
     selections: Vec<(RouterId, Selection)>,
-    /// The arcs that become a tie, or cease to be one.
+    /// The arcs that become a tie, or cease to be one. Sorted by receiver.
     ties: Vec<ArcId>,
 }
 
@@ -71,7 +70,6 @@ impl<'a> FailedSide<'a> {
             intact,
             sweepers: [0, 1].map(create_sweeper),
             failures,
-            failure_index: None,
             failure: &NO_FAILURE,
             effects: vec![TableEffect::default(); table_count],
             changed_tables: Vec::new(),
@@ -82,7 +80,7 @@ impl<'a> FailedSide<'a> {
     pub(super) fn set_failure(&mut self, failure_index: usize) -> bool {
         let Self { effects, changed_tables, .. } = self;
         changed_tables.drain(..).for_each(|index| effects[index].clear());
-        (self.failure, self.failure_index) = (self.failures[failure_index], Some(failure_index));
+        self.failure = self.failures[failure_index];
         for (sweeper, offset) in self.sweepers.iter().zip([0, self.intact.classes.simulations[0].classes().len()]) {
             let Some(sweeper) = sweeper else { continue };
             sweeper.for_each_change(failure_index, |router, class, selection| {
@@ -90,7 +88,7 @@ impl<'a> FailedSide<'a> {
                 changed_tables.extend(effects[index].is_empty().then_some(index));
                 effects[index].selections.push((router, selection));
             });
-            sweeper.for_each_tie_change((failure_index, self.failure), |arc, class| {
+            sweeper.for_each_tie_change(failure_index, |arc, class| {
                 let index = offset + class.index();
                 changed_tables.extend(effects[index].is_empty().then_some(index));
                 effects[index].ties.push(arc);
@@ -146,19 +144,24 @@ impl<'a> FailedSide<'a> {
         changes.iter().copied().filter(|(router, _)| self.failure.routers.binary_search(router).is_err())
     }
 
+    /// Returns, in ascending order, the live routers that may have other next hops for the destinations of `class`.
+    pub(super) fn list_changed_routes(&self, class: PacketClassId) -> impl Iterator<Item = RouterId> {
+        let is_multipath = self.intact.classes.simulations[0].model().multipath().is_some();
+        let ties = if is_multipath { &self.effects[self.intact.get_table_index(class) as usize].ties[..] } else { &[] };
+        let receivers = ties.iter().map(|&arc| self.intact.network().get_receiver(arc));
+        let live_receivers = receivers.filter(|router| self.failure.routers.binary_search(router).is_err());
+        self.list_changes(class).map(|(router, _)| router).merge(live_receivers).dedup()
+    }
+
     pub(super) fn list_losing_routers(&self, class: PacketClassId) -> impl Iterator<Item = RouterId> + Clone {
         self.list_changes(class).filter(|&(_, selection)| selection == Selection::Prohibited).map(|(router, _)| router)
     }
 
     pub(super) fn get_forwarding(&self, class: PacketClassId) -> Forwarding<'_> {
-        let mut forwarding = Forwarding { failed_links: &self.failure.links, ..self.intact.get_forwarding(class) };
+        let mut forwarding = self.intact.get_forwarding(class);
         for (view, index) in forwarding.tables.iter_mut().zip(self.intact.classes.list_table_indexes(Some(class))) {
-            let (simulation_index, class) = self.intact.locate_table(index);
-            view.overrides = &self.effects[index as usize].selections;
-            view.failure = self.sweepers[simulation_index]
-                .as_ref()
-                .zip(self.failure_index)
-                .map(|(sweeper, index)| (sweeper, index, class));
+            let TableEffect { selections, ties } = &self.effects[index as usize];
+            (view.overrides, view.changed_ties) = (selections, ties);
         }
         forwarding
     }

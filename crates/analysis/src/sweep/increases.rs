@@ -64,7 +64,9 @@ pub(super) fn check_increases(
         violations.retain(|violation| !violation.is_matched_in(&preexisting, Some(violation.router)));
         let Some(worst) = violations.iter().min() else { continue };
         let list_paths = || {
-            let trace_path = |index: usize| failed[index].trace_path(list_ids(&worst.router)?[index], true);
+            let trace_path = |index: usize| {
+                checks[index].trace_worst_path(measure_index, &failed[index], list_ids(&worst.router)?[index])
+            };
             [OLD, NEW].map(|index| list_names(trace_path(index).as_ref(), failed[index].network))
         };
         let route = (prefixes.lowest, failed[NEW].network.get_router_name(worst.router));

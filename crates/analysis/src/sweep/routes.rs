@@ -48,13 +48,19 @@ pub(super) fn count_losses(sides: &[FailedSide], group: &Group, output: &mut Fai
     }
 }
 
-/// Counts the routes that have another next hop than with no failure.
+/// Returns the neighbor whose route `router` selects, or itself for an origination, then its other next hops.
+#[inline]
+fn list_next_hops(forwarding: &Forwarding, router: RouterId) -> impl Iterator<Item = RouterId> {
+    let branches = forwarding.list_branch_arcs(router).into_iter().map(|arc| forwarding.network.get_sender(arc));
+    get_next_hop(forwarding.network, router, forwarding.get_route(router)).into_iter().chain(branches)
+}
+
+/// Counts the routes that have other next hops than with no failure.
 pub(super) fn count_changes(side: &FailedSide, group: &Group, output: &mut FailureOutput) {
-    let (network, table) = (side.intact.network(), side.intact.get_table(group.class));
-    let changes = side.list_changes(group.class).filter(|&(router, selection)| {
-        let [old, new] =
-            [table.get_selection(router), selection].map(|selection| get_next_hop(network, router, selection));
-        old.zip(new).is_some_and(|(old, new)| old != new)
+    let forwardings = [side.intact.get_forwarding(group.class), side.get_forwarding(group.class)];
+    let changes = side.list_changed_routes(group.class).filter(|&router| {
+        let [mut old, mut new] = forwardings.each_ref().map(|forwarding| list_next_hops(forwarding, router));
+        old.next().zip(new.next()).is_some_and(|(old_hop, hop)| old_hop != hop || old.ne(new))
     });
     output.changed_count += (changes.count() * group.prefixes.count) as u64;
 }
@@ -67,13 +73,11 @@ pub(super) fn count_differences([side, base]: [&FailedSide; 2], group: &Group, o
     let failed = [base.get_forwarding(base_class), side.get_forwarding(group.class)];
     let pair_router = |router| Some([side.intact.find_counterpart(router)?, router]);
     let differs = |forwardings: &[Forwarding; 2], routers: [RouterId; 2]| {
-        let [old, new] = [0, 1].map(|index| {
-            get_next_hop(forwardings[index].network, routers[index], forwardings[index].get_route(routers[index]))
-        });
-        old.map(|next_hop| base.intact.find_counterpart(next_hop)) != new.map(Some)
+        let [old, new] = [0, 1].map(|index| list_next_hops(&forwardings[index], routers[index]));
+        old.map(|next_hop| base.intact.find_counterpart(next_hop)).ne(new.map(Some))
     };
-    let base_routers = base.list_changes(base_class).filter_map(|(router, _)| base.intact.find_counterpart(router));
-    let pairs = (side.list_changes(group.class).map(|(router, _)| router).merge(base_routers).dedup())
+    let base_routers = base.list_changed_routes(base_class).filter_map(|router| base.intact.find_counterpart(router));
+    let pairs = (side.list_changed_routes(group.class).merge(base_routers).dedup())
         .filter_map(pair_router)
         .filter(|&routers| differs(&failed, routers) && !differs(&intact, routers))
         .collect_vec();

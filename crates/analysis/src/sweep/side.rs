@@ -4,7 +4,7 @@ use crate::Progress;
 use crate::forwarding::{Forwarding, PacketClassId, PacketClasses};
 use crate::index::NetworkIndex;
 use itertools::Itertools;
-use metaroute_engine::{ClassId, Simulation, Table};
+use metaroute_engine::{ClassId, Simulation};
 use metaroute_network::{DestinationId, Network, RouterId};
 use std::sync::Arc;
 
@@ -67,11 +67,6 @@ impl Side {
     #[inline]
     pub(super) fn get_table_index(&self, class: PacketClassId) -> u32 {
         self.classes.list_table_indexes(Some(class)).next().expect("a packet class has a table")
-    }
-
-    pub(super) fn get_table(&self, class: PacketClassId) -> &Table {
-        let (index, class) = self.locate_table(self.get_table_index(class));
-        self.classes.simulations[index].get_table(class)
     }
 
     /// Returns the index of the simulation that holds a table, and its class there.

@@ -4,20 +4,19 @@ use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::loads::LoadChange;
 use super::side::{BASE, CHANGE, Side};
-use crate::PacketOutcome;
 use crate::forwarding::{Forwarding, PacketClassId};
 use crate::traffic::DemandIndex;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use itertools::Itertools;
-use metaroute_network::{ArcId, Rate, RouterId};
+use metaroute_network::{ArcId, Demand, Rate, RouterId};
 use std::ops::Range;
 
 /// The demands from one router to one group, as they are forwarded with no failure.
 struct Flow {
     router: RouterId,
     rate: Rate,
-    is_delivered: bool,
+    delivered_rate: Rate,
     /// Indexes into [`BatchTraffic::hops`].
     hops: Range<usize>,
 }
@@ -40,8 +39,9 @@ pub(super) struct BatchTraffic {
     hops: Vec<(ArcId, Rate)>,
     /// By arc. All are zero between calls.
     rates: Vec<Rate>,
-    /// The group index and router of each flow whose delivery the last [`Self::move_flows`] changed. Sorted.
-    changed_flows: Vec<(usize, RouterId)>,
+    /// The group index and router of each flow whose delivery the last [`Self::move_flows`] changed, with the rate that
+    /// is now delivered. Sorted.
+    changed_flows: Vec<((usize, RouterId), Rate)>,
 }
 
 impl BatchTraffic {
@@ -56,8 +56,8 @@ impl BatchTraffic {
             let forwarding = side.get_forwarding(class);
             let flows = rates.into_iter().sorted_unstable().map(|(router, rate)| {
                 let start = hops.len();
-                let is_delivered = forward_rate(&forwarding, (router, rate), |arc, rate| hops.push((arc, rate)));
-                Flow { router, rate, is_delivered, hops: start..hops.len() }
+                let delivered_rate = forward_rate(&forwarding, (router, rate), |arc, rate| hops.push((arc, rate)));
+                Flow { router, rate, delivered_rate, hops: start..hops.len() }
             });
             let flows = flows.collect_vec();
             let visits = flows.iter().zip(0..).flat_map(|(flow, index)| {
@@ -99,9 +99,11 @@ impl BatchTraffic {
             let forwarding = side.get_forwarding(class);
             for flow in indexes.drain(..).dedup().map(|index| &flows[index as usize]) {
                 self.hops[flow.hops.clone()].iter().for_each(|&(arc, rate)| add_rate(arc, -rate));
-                let is_delivered = forward_rate(&forwarding, (flow.router, flow.rate), &mut add_rate);
-                dropped_rate += flow.rate * (Rate::from(flow.is_delivered) - Rate::from(is_delivered));
-                self.changed_flows.extend((is_delivered != flow.is_delivered).then_some((group_index, flow.router)));
+                let delivered_rate = forward_rate(&forwarding, (flow.router, flow.rate), &mut add_rate);
+                dropped_rate += flow.delivered_rate - delivered_rate;
+                if delivered_rate != flow.delivered_rate {
+                    self.changed_flows.push(((group_index, flow.router), delivered_rate));
+                }
             }
         }
         self.take_change(arcs, dropped_rate)
@@ -118,12 +120,11 @@ impl BatchTraffic {
     }
 }
 
-/// The flows of one batch that exactly one side delivers with no failure.
+/// The flows of one batch of which the sides deliver different parts with no failure.
 #[derive(Default)]
 pub(super) struct DifferingFlows {
-    /// For each side, by group index and router: that router on the other side, and the rate that both sides have. It is
-    /// negative on the side that drops the flow.
-    counterparts: [HashMap<(usize, RouterId), (RouterId, Rate)>; 2],
+    /// For each side, by group index and router: that router on the other side.
+    counterparts: [HashMap<(usize, RouterId), RouterId>; 2],
 }
 
 impl DifferingFlows {
@@ -133,10 +134,9 @@ impl DifferingFlows {
         for &GroupFlows { group_index, ref flows, .. } in &change.groups {
             for flow in flows {
                 let old = side.find_counterpart(flow.router).and_then(|router| base.find_flow((group_index, router)));
-                let Some(old) = old.filter(|old| old.is_delivered != flow.is_delivered) else { continue };
-                let rate = flow.rate.min(old.rate) * if flow.is_delivered { 1 } else { -1 };
-                result.counterparts[CHANGE].insert((group_index, flow.router), (old.router, rate));
-                result.counterparts[BASE].insert((group_index, old.router), (flow.router, -rate));
+                let Some(old) = old.filter(|old| compare_deliveries([flow, old], [None; 2]) != 0) else { continue };
+                result.counterparts[CHANGE].insert((group_index, flow.router), old.router);
+                result.counterparts[BASE].insert((group_index, old.router), flow.router);
             }
         }
         result
@@ -146,18 +146,35 @@ impl DifferingFlows {
     /// between the sides under that failure. A flow whose delivery changes on both sides counts once, where it is dropped.
     pub(super) fn sum_exempt_rates(&self, traffic: &[BatchTraffic]) -> [Rate; 2] {
         [CHANGE, BASE].map(|side| {
-            let find_exempt_rate = |key: &(usize, RouterId)| {
-                let &(router, rate) = self.counterparts[side].get(key)?;
-                (rate < 0 || traffic[1 - side].changed_flows.binary_search(&(key.0, router)).is_err()).then_some(rate)
+            let find_exempt_rate = |&(key, delivered_rate): &((usize, RouterId), Rate)| {
+                let (other_key, other) = ((key.0, *self.counterparts[side].get(&key)?), &traffic[1 - side]);
+                let flows = [traffic[side].find_flow(key)?, other.find_flow(other_key)?];
+                let index = other.changed_flows.binary_search_by_key(&other_key, |&(key, _)| key).ok();
+                let other_rate = index.map(|index| other.changed_flows[index].1);
+                let [lead, failed_lead] =
+                    [[None; 2], [Some(delivered_rate), other_rate]].map(|rates| compare_deliveries(flows, rates));
+                // The part of the intact difference that the failure removes.
+                let removed = lead - failed_lead.clamp(lead.min(0), lead.max(0));
+                (lead < 0 || other_rate.is_none()).then_some(removed)
             };
             traffic.get(side).map_or(0, |traffic| traffic.changed_flows.iter().filter_map(find_exempt_rate).sum())
         })
     }
 }
 
-/// Visits each arc that carries `rate` from `router`, with its share. Returns whether the packets are delivered.
+/// Returns by how much the first of `flows` delivers more of the rate that both have. Each of `delivered_rates` replaces
+/// that of its flow.
+fn compare_deliveries(flows: [&Flow; 2], delivered_rates: [Option<Rate>; 2]) -> Rate {
+    let common_rate = i128::from(flows[0].rate.min(flows[1].rate));
+    let [first, second] = [0, 1].map(|index| {
+        let delivered_rate = delivered_rates[index].unwrap_or(flows[index].delivered_rate);
+        (i128::from(delivered_rate) * common_rate / i128::from(flows[index].rate.max(1))) as Rate
+    });
+    first - second
+}
+
+/// Visits each arc that carries `rate` from `router`, with its share. Returns the rate that is delivered.
 #[inline]
-fn forward_rate(forwarding: &Forwarding, (router, rate): (RouterId, Rate), mut visit: impl FnMut(ArcId, Rate)) -> bool {
-    forwarding.visit_loaded_arcs(router, |arc, member_count| visit(arc, rate / Rate::from(member_count)))
-        == PacketOutcome::Delivered
+fn forward_rate(forwarding: &Forwarding, (router, rate): (RouterId, Rate), mut visit: impl FnMut(ArcId, Rate)) -> Rate {
+    forwarding.forward_demand(Demand { router, rate }, |arc, rate, divisor| visit(arc, rate / Rate::from(divisor)))
 }

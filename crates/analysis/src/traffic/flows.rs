@@ -1,7 +1,6 @@
 //! Sums demands along their paths.
 
 use super::Loads;
-use crate::PacketOutcome;
 use crate::forwarding::Forwarding;
 use foldhash::HashMap;
 use metaroute_network::{ArcId, Demand, Rate};
@@ -17,10 +16,9 @@ pub(crate) struct Flows {
 impl Flows {
     /// Adds `demand`, whose rate may be negative, along its path.
     #[inline]
-    pub(crate) fn add_demand(&mut self, forwarding: &Forwarding, Demand { router, rate }: Demand) {
-        let outcome = forwarding
-            .visit_loaded_arcs(router, |arc, member_count| *self.rates.entry((member_count, arc)).or_default() += rate);
-        self.delivered_rate += if outcome == PacketOutcome::Delivered { rate } else { 0 };
+    pub(crate) fn add_demand(&mut self, forwarding: &Forwarding, demand: Demand) {
+        self.delivered_rate += forwarding
+            .forward_demand(demand, |arc, rate, divisor| *self.rates.entry((divisor, arc)).or_default() += rate);
     }
 
     pub(crate) fn merge(&mut self, other: Self) {

@@ -120,7 +120,7 @@ pub(crate) fn compute_routes(network: &Network, sources: &Sources) -> Routes {
         network,
         &lookups,
         |router| network.is_router_live(router).then_some(1),
-        |router, destination| simulation.get_selection(router, destination),
+        |router, destination| simulation.get_fib_entry(router, destination),
     )
     .map(|row| ((row.prefix, row.router), row.path.split_whitespace().map(str::to_owned).collect()))
     .collect()

@@ -93,25 +93,27 @@ export class RegionMap {
    * @param {Explanation} explanation
    * @param {Candidate | undefined} stop
    */
-  drawRoute({ router, path, origins }, stop) {
+  drawRoute({ router, path, origins, candidates }, stop) {
     const listRegions = (/** @type {string[]} */ routers) =>
       routers.flatMap((name) => this.routerRegions.get(name) ?? []);
     const route = listRegions(stop?.path ?? path);
+    const branches = candidates.filter(({ outcome }) => outcome === "multipath").map(({ path }) => listRegions(path));
+    const visited = [route, ...branches].flat();
     const stopped = listRegions(stop ? [stop.router] : []);
     const captions = Object.entries({ stopped, start: listRegions([router]), origin: listRegions(origins) });
     const regions = this.regions.map((_, index) => {
-      const tone = stopped.includes(index) ? "bad" : route.includes(index) ? "active" : "";
+      const tone = stopped.includes(index) ? "bad" : visited.includes(index) ? "active" : "";
       return this.#drawRegion(index, tone, captions.find(([, indexes]) => indexes.includes(index))?.[0]);
     });
-    const hops = route
-      .slice(1)
-      .map((region, index) => this.#drawLink([route[index], region], stop ? "bad broken" : "active"));
+    const hops = [route, ...branches].flatMap((branch) =>
+      branch.slice(1).map((region, index) => this.#drawLink([branch[index], region], stop ? "bad broken" : "active")),
+    );
     return this.#createDrawing(
       this.links.map((link) => this.#drawLink(link.ends, "")),
       // The route covers the regions that it does not pass, so that it does not seem to enter them.
-      regions.filter((_, index) => !route.includes(index)),
+      regions.filter((_, index) => !visited.includes(index)),
       hops,
-      regions.filter((_, index) => route.includes(index)),
+      regions.filter((_, index) => visited.includes(index)),
     );
   }
 

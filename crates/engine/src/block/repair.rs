@@ -8,6 +8,7 @@ use crate::difference::{ArcChange, Difference};
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
 use crate::table::PROHIBITED_SLOT;
+use crate::ties::Ties;
 use crate::{ClassId, Classes, Model, Table, ViolationKind};
 use metaroute_network::RouterId;
 use std::sync::Arc;
@@ -65,12 +66,12 @@ impl Block {
         }
         self.converge(model, graph);
         let outcome = self.audit_repair(model, graph, &candidates);
-        let tie_updates = self.list_repaired_ties(model, graph, &candidates);
+        let mut ties: Vec<_> = outdated.iter().map(|outdated| outdated.table.ties.clone()).collect();
+        Ties::apply_updates(&mut ties, &self.list_repaired_ties(model, graph, &candidates));
         let active_lanes = self.state.overlay.as_ref().map_or(0, |overlay| overlay.active_lanes);
-        let results = itertools::izip!(0.., outdated, outcome.patches, outcome.violations);
-        let build_table = |(lane, outdated, patch, violations): (u32, &&OutdatedTable, Vec<_>, Vec<_>)| {
+        let results = itertools::izip!(0.., outdated, outcome.patches, outcome.violations, ties);
+        let build_table = |(lane, outdated, patch, violations, ties): (u32, &&OutdatedTable, Vec<_>, Vec<_>, _)| {
             (active_lanes >> lane & 1 == 1).then(|| {
-                let ties = outdated.table.ties.apply_updates(&tie_updates, lane as usize);
                 if patch.is_empty() && violations.is_empty() && ties == outdated.table.ties {
                     return outdated.table.clone();
                 }

@@ -1,71 +1,91 @@
-//! Finds the [ties](crate::ties) of the routes of a block that has converged on a graph that hosts every router.
+//! Finds the [ties](crate::ties) of the routes of a block that has converged.
 
-use super::{Block, Candidate};
+use super::kernel::{Kernel, Variant, dispatch_kernel};
+use super::{Block, Candidate, NO_ROUTES};
 use crate::Model;
 use crate::graph::Graph;
-use crate::simd::LaneMask;
-use crate::ties::{Bundle, TieUpdate};
-use itertools::Itertools;
+use crate::simd::{LaneMask, Simd, Word};
+use crate::table::FIRST_ARC_SLOT;
+use crate::ties::TieUpdate;
+
+/// The bit of an arc, and the lanes in which its tie is to be found.
+pub(crate) type DirtyArc = (u32, LaneMask);
 
 impl Block {
     /// Returns the ties of all bundles.
     pub(crate) fn list_ties(&mut self, model: &Model, graph: &Graph) -> Vec<TieUpdate> {
-        let (mut updates, lanes) = (Vec::new(), self.used_lanes());
-        graph
-            .format
-            .bundles
-            .items
-            .iter()
-            .for_each(|bundle| self.append_ties((model, graph), bundle, lanes, &mut updates));
+        let (lanes, bundles) = (self.used_lanes(), &graph.format.bundles.items);
+        let arcs = (0..bundles.last().map_or(0, |last| last.bits.end)).map(|bit| (bit, lanes));
+        let mut updates = self.find_ties((model, graph), arcs.collect());
         updates.retain(|update| update.tied_lanes != 0);
         updates
     }
 
-    /// Returns the ties of the bundles that an audited repair may have changed: those of the `changed` candidates, and
-    /// those into and out of each router that has been expanded.
+    /// Returns the ties that an audited repair may have changed: those of the `changed` candidates, and those of the arcs
+    /// into and out of each router that has been expanded.
     pub(super) fn list_repaired_ties(&mut self, model: &Model, graph: &Graph, changed: &[Candidate]) -> Vec<TieUpdate> {
-        let (bundles, mut updates, mut dirty_lanes) = (&graph.format.bundles, Vec::new(), Vec::new());
-        let Some(overlay) = self.state.overlay.as_ref().filter(|_| !bundles.items.is_empty()) else { return updates };
+        let (network, bundles, mut arcs) = (model.network(), &graph.format.bundles, Vec::new());
+        let Some(overlay) = self.state.overlay.as_ref().filter(|_| !bundles.items.is_empty()) else {
+            return Vec::new();
+        };
         for &node in &overlay.nodes {
-            let lanes = overlay.statuses[node as usize].expanded;
-            for index in if lanes == 0 { 0..0 } else { bundles.get_incoming(graph.get_router(node)) } {
-                dirty_lanes.extend([(index, lanes), (bundles.get_reverse(index), lanes)]);
+            let lanes = overlay.statuses[node as usize].expanded & overlay.active_lanes;
+            if lanes != 0 {
+                arcs.extend(bundles.list_adjacent_bits(network, graph.get_router(node)).map(|bit| (bit, lanes)));
             }
         }
         for &(node, slot, lanes) in changed {
-            let has_slot = |bundle: &Bundle| (slot.wrapping_sub(bundle.first_slot) as usize) < bundle.bits.len();
-            let index = bundles.get_incoming(graph.get_router(node)).find(|&index| has_slot(&bundles.items[index]));
-            dirty_lanes.extend(index.map(|index| (index, lanes)));
+            let arc = network.get_incoming_arcs(graph.get_router(node))[(slot - FIRST_ARC_SLOT) as usize];
+            arcs.extend(bundles.find_bit(arc).map(|bit| (bit, lanes & overlay.active_lanes)));
         }
-        let active_lanes = overlay.active_lanes;
-        dirty_lanes.sort_unstable();
-        dirty_lanes.dedup_by(|later, first| (first.0 == later.0).then(|| first.1 |= later.1).is_some());
-        for (index, lanes) in dirty_lanes.into_iter().filter(|(_, lanes)| lanes & active_lanes != 0).collect_vec() {
-            let (bundle, lanes) = (&bundles.items[index], lanes & active_lanes);
-            for router in [bundle.receiver, bundle.sender] {
-                self.restore_node(model, graph, graph.get_node(router), lanes);
-            }
-            self.append_ties((model, graph), bundle, lanes, &mut updates);
-        }
-        updates
+        // The audit has made both ends of each of these arcs resident.
+        self.find_ties((model, graph), arcs)
     }
 
-    /// Appends an update in `lanes` for each arc of `bundle`.
-    pub(crate) fn append_ties(
-        &mut self,
-        (model, graph): (&Model, &Graph),
-        bundle: &Bundle,
-        lanes: LaneMask,
-        updates: &mut Vec<TieUpdate>,
-    ) {
-        let (node, members) = (graph.get_node(bundle.receiver), bundle.bits.clone().zip(bundle.first_slot..));
-        let used_lanes =
-            lanes & members.clone().fold(0, |used, (_, slot)| used | self.find_slot_lanes(model, node, slot));
-        for (bit, slot) in members {
-            let candidates = used_lanes & !self.find_slot_lanes(model, node, slot);
-            let edge = graph.find_incoming_edge(node, slot, model.layout.slot_mask).filter(|_| candidates != 0);
-            let tied_lanes = edge.map_or(0, |index| self.find_equal_offers((model, graph), node, index, candidates));
+    /// Returns one update for each of `arcs`, which may repeat, sorted by bit.
+    pub(crate) fn find_ties(&mut self, (model, graph): (&Model, &Graph), mut arcs: Vec<DirtyArc>) -> Vec<TieUpdate> {
+        arcs.sort_unstable_by_key(|&(bit, _)| bit);
+        arcs.dedup_by(|later, first| (first.0 == later.0).then(|| first.1 |= later.1).is_some());
+        let (routes, scratch) = (&self.state.routes, &mut self.state.scratch);
+        dispatch_kernel!(self, model, graph, |kernel| kernel.find_ties(routes, scratch, &arcs))
+    }
+}
+
+impl<S: Simd, V: Variant> Kernel<'_, S, V> {
+    #[inline(always)]
+    fn find_ties(self, routes: &[Word], scratch: &mut [Word], arcs: &[DirtyArc]) -> Vec<TieUpdate> {
+        let (simd, (offered, scratch)) = (self.simd, scratch.split_at_mut(self.model.layout.word_count));
+        let mut updates = Vec::with_capacity(arcs.len());
+        for &(bit, lanes) in arcs {
+            let bundle = self.graph.format.bundles.get_bundle(bit);
+            let (node, slot) = (self.graph.get_node(bundle.receiver), bundle.first_slot + bit - bundle.bits.start);
+            let row = self.get_row(routes, node);
+            let slots = simd.mask_and_add(&row[self.last_key_index()], self.slot_mask, 0);
+            let [start, end] = [0, bundle.bits.len() as u64].map(|offset| u64::from(bundle.first_slot) + offset);
+            let mut tied_lanes = lanes
+                & !simd.compare_less(&slots, &simd.mask_and_add(&slots, 0, start))
+                & simd.compare_less(&slots, &simd.mask_and_add(&slots, 0, end))
+                & !self.find_slot_lanes(row, slot);
+            let edge = self.graph.find_incoming_edge(node, slot, self.slot_mask).filter(|_| tied_lanes != 0);
+            let edge = edge.map(|index| (index, self.get_row(routes, self.graph.incoming.edges[index].node)));
+            if let Some((_, source)) = edge {
+                // Every extension makes a route worse.
+                tied_lanes &= self.compare_ranks(source, row);
+            }
+            match edge.filter(|_| tied_lanes != 0) {
+                None => tied_lanes = 0,
+                Some((index, source)) => {
+                    let offer = self.extend(&self.graph.incoming, index, source, tied_lanes, scratch);
+                    offered.fill(NO_ROUTES);
+                    tied_lanes &= self.accept_offer(offered, &offer);
+                    for ((own, offered), &mask) in row.iter().zip(&*offered).zip(&self.model.tie_masks) {
+                        tied_lanes &=
+                            simd.compare_equal(&simd.mask_and_add(own, mask, 0), &simd.mask_and_add(offered, mask, 0));
+                    }
+                }
+            }
             updates.push(TieUpdate { bit, lanes, tied_lanes });
         }
+        updates
     }
 }

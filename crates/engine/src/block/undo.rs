@@ -1,8 +1,7 @@
 //! Temporary failures in a block, which are reverted to a snapshot. Each lane can have its own.
 
+use super::Block;
 use super::inputs::FIRST_FAILED_EXTENSION;
-use super::kernel::{Kernel, dispatch_kernel};
-use super::{Block, NO_ROUTES};
 use crate::Model;
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LaneMask, Simd, Word, with_simd};
@@ -61,24 +60,6 @@ impl Block {
             simd.for_each_value(&new, u64::MAX, !simd.compare_equal(&old, &new), |slot, lanes| {
                 visit(node, slot as u32, lanes)
             });
-        })
-    }
-
-    /// Returns those of `lanes` in which incoming edge `index` of `node` offers a route that ranks equal to its own.
-    pub(super) fn find_equal_offers(
-        &mut self,
-        (model, graph): (&Model, &Graph),
-        node: NodeIndex,
-        index: usize,
-        lanes: LaneMask,
-    ) -> LaneMask {
-        let (routes, (row, scratch)) = (&self.state.routes, self.state.scratch.split_at_mut(model.layout.word_count));
-        row.fill(NO_ROUTES);
-        dispatch_kernel!(self, model, graph, |kernel| {
-            let source = kernel.get_row(routes, graph.incoming.edges[index].node);
-            let offer =
-                kernel.extend(&graph.incoming, index, source, lanes & kernel.find_routed_lanes(source), scratch);
-            kernel.accept_offer(row, &offer) & !kernel.compare_ranks(kernel.get_row(routes, node), row)
         })
     }
 

@@ -152,6 +152,15 @@ impl Layout {
         self.word_count = bit_index.div_ceil(64);
     }
 
+    /// Returns, for each key word, the bits of the first `register_count` fields.
+    pub(crate) fn list_rank_masks(&self, register_count: usize) -> Vec<u64> {
+        let mut masks = vec![0; self.key_word_count];
+        for field in &self.fields[..register_count] {
+            masks[field.word] |= ((1 << field.bit_count) - 1) << field.shift;
+        }
+        masks
+    }
+
     /// Estimates the memory for the sets that links create in a block of `route_count` routes. It is equal on all shards.
     pub(crate) fn estimate_set_table_bytes(&self, route_count: usize) -> usize {
         if !self.changes_interned_sets {

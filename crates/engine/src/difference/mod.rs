@@ -73,7 +73,7 @@ impl Budget {
 }
 
 impl<'a> Difference<'a> {
-    /// Returns `None` if the weights of the two models cannot be compared, or if finding the difference would cost a large
+    /// Returns `None` if the weights or the ties of the two models cannot be compared, or if finding the difference would cost a large
     /// part of a run from empty tables, which extends each block over each arc several times.
     pub(crate) fn new(
         old: &Model,
@@ -81,6 +81,7 @@ impl<'a> Difference<'a> {
         translation: &Translation,
         destinations: &[DestinationId],
     ) -> Option<Self> {
+        old.declarations().has_same_multipath(new.declarations()).then_some(())?;
         let mut budget = Budget(MIN_BUDGET + new.network().arc_count() * destinations.len().div_ceil(LANE_COUNT));
         let arcs = ArcDifference::load(old, new, translation, &mut budget)?;
         let prefixes = destinations.iter().map(|&destination| new.network().get_prefix(destination)).collect_vec();

@@ -19,6 +19,7 @@ mod border_map;
 mod checkpoint;
 mod context;
 mod exports;
+mod fib;
 mod group;
 mod imports;
 mod message;

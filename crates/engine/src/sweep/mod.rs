@@ -86,10 +86,9 @@ impl<'a> FailureSweeper<'a> {
         }
     }
 
-    /// Visits each arc that is a tie either only under the failure or only without it, with the class. One may repeat.
-    pub fn for_each_tie_change(&self, failure: (usize, &Failure), mut visit: impl FnMut(ArcId, ClassId)) {
-        let ((failure_index, failure), bundles) = (failure, &self.simulation.graph.format.bundles);
-        let failed_arcs = failure.links.iter().flat_map(|link| link.arcs());
+    /// Visits each arc that is a tie either only under the failure or only without it, for each class in ascending order of receivers.
+    pub fn for_each_tie_change(&self, failure_index: usize, mut visit: impl FnMut(ArcId, ClassId)) {
+        let bundles = &self.simulation.graph.format.bundles;
         for block in &self.blocks {
             let was_tie = |lane: usize, arc| self.simulation.get_table(block.class_ids[lane]).is_tie(arc);
             for updates in block.effects[failure_index].ties.chunk_by(|left, right| left.bit == right.bit) {
@@ -102,24 +101,6 @@ impl<'a> FailureSweeper<'a> {
                     unseen_lanes &= !lanes;
                 }
             }
-            for arc in failed_arcs.clone().filter(|&arc| bundles.find_bit(arc).is_some()) {
-                (0..block.class_ids.len())
-                    .filter(|&lane| was_tie(lane, arc))
-                    .for_each(|lane| visit(arc, block.class_ids[lane]));
-            }
         }
-    }
-
-    /// As [`crate::Table::is_tie`] under a failure. `arc` must not have failed.
-    pub fn is_tie(&self, failure_index: usize, class: ClassId, arc: ArcId) -> bool {
-        let Some(bit) = self.simulation.graph.format.bundles.find_bit(arc) else { return false };
-        let recorded = self.blocks.iter().find_map(|block| {
-            let lane = block.class_ids.iter().position(|&other| other == class)?;
-            let ties = &block.effects[failure_index].ties;
-            let mut updates =
-                ties[ties.partition_point(|update| update.bit < bit)..].iter().take_while(|update| update.bit == bit);
-            updates.find(|update| update.lanes >> lane & 1 != 0).map(|update| update.tied_lanes >> lane & 1 != 0)
-        });
-        recorded.unwrap_or_else(|| self.simulation.get_table(class).is_tie(arc))
     }
 }

@@ -45,7 +45,10 @@ impl<'a> Runner<'a> {
         }
         let planner = RoundPlanner::new(simulation, class_ids);
         let class_count = class_ids.len();
-        let watch = watched.map(|routers| Watch::new((model, &graph), &block, class_count, routers));
+        // A watch follows only the selected path of each router.
+        let watch = watched
+            .filter(|_| model.multipath().is_none())
+            .map(|routers| Watch::new((model, &graph), &block, class_count, routers));
         let all_lanes = || vec![LaneMask::MAX >> (LANE_COUNT - class_count); graph.routers.len()];
         let relevant_lanes = watch.as_ref().map_or_else(all_lanes, |watch| watch.relevant_lanes.clone());
         Self { model, graph, block, class_count, relevant_lanes, watch, planner, slots, failed_arcs: Vec::new() }
@@ -188,13 +191,12 @@ impl<'a> Runner<'a> {
                 lanes &= !task.lanes;
             }
         });
-        let (bundles, mut updates) = (&self.graph.format.bundles, Vec::new());
-        let changes = self.block.list_changes().take_while(|_| !bundles.items.is_empty());
-        for (node, lanes) in changes.collect_vec() {
-            for bundle in &bundles.items[bundles.get_incoming(self.graph.routers[node as usize])] {
-                self.block.append_ties((self.model, &self.graph), bundle, lanes, &mut updates);
-            }
-        }
+        let bundles = &self.graph.format.bundles;
+        let arcs = self.block.list_changes().take_while(|_| !bundles.items.is_empty()).flat_map(|(node, lanes)| {
+            bundles.list_adjacent_bits(network, self.graph.routers[node as usize]).map(move |bit| (bit, lanes))
+        });
+        let arcs = arcs.collect();
+        let updates = self.block.find_ties((self.model, &self.graph), arcs);
         for (update, task) in updates.into_iter().cartesian_product(tasks) {
             let [lanes, tied_lanes] =
                 [update.lanes, update.tied_lanes].map(|lanes| (lanes & task.lanes) >> task.first_lane);
@@ -217,7 +219,7 @@ impl<'a> Runner<'a> {
         effect.changes.retain(|change| change.lanes != 0);
     }
 
-    /// Sorts `effect`. A failed router has only been cut off so far, and now loses its originations too.
+    /// Sorts `effect`. A failed router has only been cut off so far, and now loses its originations too. A failed arc is no tie.
     fn finish_effect(&self, failure: &Failure, effect: &mut Effect) {
         if !failure.routers.is_empty() {
             let routers = failure.routers.iter().copied().sorted_unstable().dedup().collect_vec();
@@ -230,6 +232,8 @@ impl<'a> Runner<'a> {
         }
         effect.changes.iter_mut().for_each(|change| change.lanes &= LaneMask::MAX >> (LANE_COUNT - self.class_count));
         effect.changes.sort_by_key(|change| change.router);
+        let bits = failure.list_arcs(self.model.network()).filter_map(|arc| self.graph.format.bundles.find_bit(arc));
+        effect.ties.splice(..0, bits.map(|bit| TieUpdate { bit, lanes: LaneMask::MAX, tied_lanes: 0 }));
         effect.ties.sort_by_key(|update| update.bit);
     }
 }

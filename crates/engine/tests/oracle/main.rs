@@ -5,6 +5,7 @@
 mod edit_cost;
 mod edits;
 mod history;
+mod multipath;
 mod regressions;
 mod route_changes;
 mod rule_changes;
@@ -60,9 +61,12 @@ fn assert_stable_state(simulation: &Simulation) -> Oracle {
     let oracle = Oracle::solve(&simulation.model().policy().program, simulation.model().network());
     oracle.assert_selections(|router, destination| simulation.get_selection(router, destination));
     oracle.assert_totals(simulation.totals());
-    // The oracle has no ties, so the reference evaluator checks those.
-    let network = simulation.model().network();
-    if network.list_arcs().any(|arc| network.find_arcs(network.get_receiver(arc), network.get_sender(arc)).len() > 1) {
+    let (model, network) = (simulation.model(), simulation.model().network());
+    let has_parallel_arc = |arc| network.find_arcs(network.get_receiver(arc), network.get_sender(arc)).len() > 1;
+    if model.multipath().is_some() || network.list_arcs().any(has_parallel_arc) {
+        for (destination, ties) in network.list_destinations().zip(oracle.list_ties(&model.policy().program)) {
+            assert_eq!(Vec::from_iter(simulation.find_table(destination).unwrap().list_ties()), ties);
+        }
         for destinations in simulation.classes().iter() {
             assert_eq!(simulation.recheck_routes(destinations[0], 1), []);
         }

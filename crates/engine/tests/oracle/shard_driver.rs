@@ -264,6 +264,14 @@ impl ShardDriver {
         oracle.assert_selections(|router, destination| {
             self.get_shard(get_owner(router)).unwrap().get_selection(router, destination)
         });
+        if self.model.multipath().is_some() {
+            let destinations = Vec::from_iter(network.list_destinations());
+            for (router, expected) in network.list_routers().zip(oracle.list_fib_entries(&self.model.policy().program))
+            {
+                let shard = self.get_shard(get_owner(router)).unwrap();
+                assert_eq!(shard.list_fib_entries(&[router], &destinations), [expected]);
+            }
+        }
         oracle.assert_totals(&totals);
         totals
     }

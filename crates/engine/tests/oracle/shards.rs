@@ -72,6 +72,19 @@ fn shards_match_the_oracle_after_lost_peers_and_restarts() {
 }
 
 #[test]
+fn shards_forward_as_the_oracle_does_with_multipath() {
+    for_each_seed(100, |seed| {
+        let mut case = RandomCase::new(seed);
+        case.add_multipath();
+        let mut driver = create_driver(&mut case);
+        for _ in 0..4 {
+            driver.assert_convergence(&mut case.rng);
+            inject_fault(&mut case, &mut driver);
+        }
+    });
+}
+
+#[test]
 fn shards_match_the_oracle_after_faults_during_runs() {
     for_each_seed(300, |seed| {
         let mut case = RandomCase::new(seed);

@@ -1,9 +1,9 @@
 //! `FailureSweeper` against solving each failure alone.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection};
-use metaroute_network::{Event, LinkId, RouterId};
+use metaroute_network::{ArcId, Event, LinkId, RouterId};
 use metaroute_testing::{Oracle, RandomCase, for_each_seed};
 use rand::Rng;
 
@@ -31,8 +31,18 @@ fn solve_failure(case: &RandomCase, failure: &Failure) -> Oracle {
 
 #[test]
 fn each_outcome_matches_the_oracle() {
+    check_random_failures(|_| ());
+}
+
+#[test]
+fn each_outcome_with_multipath_matches_the_oracle() {
+    check_random_failures(RandomCase::add_multipath);
+}
+
+fn check_random_failures(prepare_case: impl Fn(&mut RandomCase)) {
     for_each_seed(250, |seed| {
         let mut case = RandomCase::new(seed);
+        prepare_case(&mut case);
         case.apply_random_events();
         let failures: Vec<_> = (0..12).map(|_| generate_failure(&mut case)).collect();
         let oracles: Vec<_> = failures.iter().map(|failure| solve_failure(&case, failure)).collect();
@@ -52,6 +62,14 @@ fn each_outcome_matches_the_oracle() {
                 let change = changes.get(&(router, simulation.get_class(destination).unwrap()));
                 change.copied().unwrap_or_else(|| simulation.get_selection(router, destination))
             });
+            let mut tie_changes = HashSet::new();
+            sweeper.for_each_tie_change(index, |arc, class| assert!(tie_changes.insert((arc, class))));
+            for (destination, ties) in case.network.list_destinations().zip(oracle.list_ties(&case.policy.program)) {
+                let class = simulation.get_class(destination).unwrap();
+                let is_tie =
+                    |&arc: &ArcId| simulation.get_table(class).is_tie(arc) != tie_changes.contains(&(arc, class));
+                assert_eq!(HashSet::<_>::from_iter(case.network.list_arcs().filter(is_tie)), HashSet::from_iter(ties));
+            }
             let mut pruned_changes = HashMap::new();
             pruned.for_each_change(index, |router, class, selection| {
                 _ = pruned_changes.insert((router, class), selection)

@@ -137,6 +137,9 @@ fn find_violation<'a>(
     if merge_value([base, local, deployed]) != Some(merged) {
         return Ok(Some(Violation::Components));
     }
+    if !has_merged_multipath(versions) {
+        return Ok(Some(Violation::Multipath));
+    }
     let find_components =
         |name| versions.map(|version| version.program.components.iter().find(|component| component.name == name));
     for &name in &names {
@@ -221,6 +224,26 @@ fn find_violation<'a>(
         }
     }
     Ok(None)
+}
+
+/// Whether the merge has the edit of each side in each of these: the presence of `multipath`, `max`, `weight`, and whether
+/// a component must tie.
+fn has_merged_multipath(versions: [&Version; 4]) -> bool {
+    fn is_merged<T: PartialEq>([base, local, deployed, merged]: [T; 4]) -> bool {
+        merge_value([base, local, deployed]) == Some(merged)
+    }
+    let programs = versions.map(|version| &*version.program);
+    let must_tie = |name: &String| {
+        programs.map(|program| {
+            let id = program.components.iter().position(|component| component.name == *name)?;
+            Some(id < program.multipath?.component_count)
+        })
+    };
+    // A side that adds a component to a policy without `multipath` has not decided whether it must tie.
+    let mut components = programs[MERGED].components.iter().filter(|component| !component.is_generated);
+    is_merged(programs.map(|program| program.multipath.map(|multipath| multipath.max_link_count)))
+        && is_merged(programs.map(|program| Some(&program.attributes[program.multipath?.weight?].name)))
+        && components.all(|component| is_merged(must_tie(&component.name)))
 }
 
 /// Allows each value of an attribute that some version declares.

@@ -39,6 +39,8 @@ impl fmt::Display for SemanticConflict {
 pub(super) enum Violation<'a> {
     /// The edits of the components, or of their order, do not combine.
     Components,
+    /// Those of `multipath` do not.
+    Multipath,
     TooComplex,
     Route {
         /// `None` if the merge is wrong about whether the route is prohibited.
@@ -65,6 +67,9 @@ impl Violation<'_> {
         let cause = match self {
             Self::Components => {
                 "The edits change the components of the policy, or how they rank routes, in different ways.".to_owned()
+            }
+            Self::Multipath => {
+                "The edits change the routes over which `multipath` forwards in different ways.".to_owned()
             }
             Self::TooComplex => "The edits are too large to compare their effects.".to_owned(),
             Self::Route { component, input, steps } => {

@@ -1,7 +1,7 @@
 //! Runs one policy and network on BIRD and on the simulator, and compares every route and the paths of packets.
 
 use crate::common::{Arguments, run_json, write_file};
-use crate::daemons::{Daemon, Routes, can_run_bird, start_daemons};
+use crate::daemons::{Daemon, KernelRoutes, Routes, can_run_bird, start_daemons};
 use crate::packets::{RouterSockets, trace_packet};
 use crate::traffic::Traffic;
 use crate::wiring::Wiring;
@@ -9,9 +9,10 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_analysis::{Executor, ExplainQuery, Job, JobReport, NetworkState, Slice, Task};
 use metaroute_engine::{Model, Progress, Selection, Simulation};
-use metaroute_network::{DestinationId, Event, LinkId, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, Event, LinkId, Network, RouterId};
 use metaroute_policy::{Policy, Sources};
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,7 +36,8 @@ pub(crate) fn start_comparison(
     write_file(&directory, "routers.csv", routers);
     write_file(&directory, "links.csv", links);
     write_file(&directory, "destinations.csv", format!("prefix,router\n{destinations}"));
-    let comparison = Comparison::start(&write_file(&directory, "policy.mr", policy), directory.path(), wiring);
+    let mut comparison = Comparison::start(&write_file(&directory, "policy.mr", policy), directory.path(), wiring);
+    comparison.policy_path = write_file(&comparison.directory, "policy.mr", policy);
     comparison.assert_agreement("initial state");
     Some(comparison)
 }
@@ -95,7 +97,7 @@ impl Comparison {
     /// Takes down the links between the ends of the link that carries the most routes.
     pub(crate) fn fail_busiest_link(&mut self) {
         let mut route_counts = vec![0; self.network.link_count()];
-        let links = self.simulate_routes().into_iter().flat_map(Routes::into_values).flatten();
+        let links = list_routes(&self.converge_network()).into_iter().flat_map(Routes::into_values).flatten();
         links.for_each(|link| route_counts[link.index()] += 1);
         let arc =
             LinkId::from_index((0..route_counts.len()).max_by_key(|&link| route_counts[link]).unwrap()).forward_arc();
@@ -130,10 +132,14 @@ impl Comparison {
 
     /// Waits until BIRD's tables and the kernel's equal the simulator's, and packets take the paths of `explain`.
     pub(crate) fn assert_agreement(&self, stage: &str) {
-        let (routes, paths, start) = (self.simulate_routes(), self.explain_packets(), Instant::now());
-        self.wait_for_agreement(stage, || self.find_route_difference(&routes));
+        let (simulation, paths, start) = (self.converge_network(), self.explain_packets(), Instant::now());
+        let routes = list_routes(&simulation);
+        self.wait_for_agreement(stage, || self.find_route_difference(&simulation, &routes));
         self.wait_for_agreement(stage, || {
-            paths.iter().find_map(|(address, path)| self.find_path_difference(*address, path))
+            paths.iter().find_map(|(address, path)| match self.policy.program.multipath {
+                Some(_) => self.find_branch_difference(&simulation, *address, &path[0]),
+                None => self.find_path_difference(*address, path),
+            })
         });
         println!(
             "{}, {stage}: all {} routes and {} packet paths agree after {:.1?}",
@@ -159,14 +165,32 @@ impl Comparison {
         }
     }
 
-    fn find_route_difference(&self, expected: &[Routes]) -> Option<String> {
-        (0..).zip(&self.daemons).zip(expected).find_map(|((router, daemon), expected)| {
+    fn find_route_difference(&self, simulation: &Simulation, expected: &[Routes]) -> Option<String> {
+        self.network.list_routers().zip(&self.daemons).zip(expected).find_map(|((router, daemon), expected)| {
+            let is_multipath = self.policy.program.multipath.is_some();
+            let routes = if is_multipath { daemon.read_advertised_routes() } else { daemon.read_routes() };
             // On a shared subnet, the interface of a kernel route does not identify its link.
             let kernel_routes = (self.wiring == Wiring::PointToPoint).then(|| daemon.read_kernel_routes());
-            let difference = describe_difference("BIRD", &daemon.read_routes(), expected)
-                .or_else(|| describe_difference("the kernel", &kernel_routes?, expected))?;
-            Some(format!("router {}: {difference}", self.network.get_router_name(RouterId(router))))
+            let difference = describe_difference("BIRD", &routes, expected).or_else(|| {
+                let [actual, expected] = [kernel_routes?, list_kernel_routes(simulation, router)].map(compute_shares);
+                describe_difference("the kernel", &actual, &expected)
+            })?;
+            Some(format!("router {}: {difference}", self.network.get_router_name(router)))
         })
+    }
+
+    /// Describes a packet from `router` that leaves the branches of `simulation`, or ends before its branch does.
+    fn find_branch_difference(&self, simulation: &Simulation, address: IpAddr, router: &str) -> Option<String> {
+        let indexes = trace_packet(&self.sockets, self.network.find_router(router).unwrap().index(), address);
+        let path = indexes.into_iter().map(RouterId::from_index).collect_vec();
+        let is_branch = path.iter().enumerate().all(|(index, &router)| {
+            let arcs = (self.network.find_matching_destinations(address))
+                .find_map(|destination| list_next_arcs(simulation, router, destination));
+            let mut next_hops = arcs.into_iter().flatten().map(|arc| self.network.get_sender(arc));
+            if let Some(next) = path.get(index + 1) { next_hops.contains(next) } else { next_hops.next().is_none() }
+        });
+        let names = path.iter().map(|&router| self.network.get_router_name(router)).collect_vec();
+        (!is_branch).then(|| format!("a packet to {address} visited {names:?}, which is no branch"))
     }
 
     fn find_path_difference(&self, address: IpAddr, expected: &[String]) -> Option<String> {
@@ -203,22 +227,52 @@ impl Comparison {
             .collect()
     }
 
-    fn simulate_routes(&self) -> Vec<Routes> {
+    pub(crate) fn converge_network(&self) -> Simulation {
         let model = Arc::new(Model::new(self.policy.clone(), self.network.clone()).unwrap());
-        let destinations: Vec<_> = self.network.list_destinations().collect();
-        let simulation = Simulation::converge(model, &destinations, &Progress::default());
-        let find_route = |router, destination| {
-            let link = match simulation.get_selection(router, destination) {
-                Selection::Prohibited => return None,
-                Selection::Originated => None,
-                Selection::Learned(arc) => Some(arc.link()),
-            };
-            Some((self.network.get_prefix(destination), link))
-        };
-        let list_routes =
-            |router| destinations.iter().filter_map(|&destination| find_route(router, destination)).collect();
-        self.network.list_routers().map(list_routes).collect()
+        Simulation::converge(model, &self.network.list_destinations().collect_vec(), &Progress::default())
     }
+}
+
+fn list_routes(simulation: &Simulation) -> Vec<Routes> {
+    let network = simulation.model().network();
+    let find_route = |router, destination| {
+        let link = match simulation.get_selection(router, destination) {
+            Selection::Prohibited => return None,
+            Selection::Originated => None,
+            Selection::Learned(arc) => Some(arc.link()),
+        };
+        Some((network.get_prefix(destination), link))
+    };
+    let list_routes = |router| network.list_destinations().filter_map(|id| find_route(router, id)).collect();
+    network.list_routers().map(list_routes).collect()
+}
+
+/// Returns the arcs over which `router` forwards, unless it has no route.
+fn list_next_arcs(simulation: &Simulation, router: RouterId, destination: DestinationId) -> Option<Vec<ArcId>> {
+    let entry = simulation.get_fib_entry(router, destination);
+    match entry.selection {
+        Selection::Prohibited => None,
+        Selection::Originated => Some(Vec::new()),
+        Selection::Learned(arc) => Some([&[arc], &*entry.branches].concat()),
+    }
+}
+
+pub(crate) fn list_kernel_routes(simulation: &Simulation, router: RouterId) -> KernelRoutes {
+    let (model, network) = (simulation.model(), simulation.model().network());
+    let find_route = |destination| {
+        let arcs = list_next_arcs(simulation, router, destination)?.into_iter();
+        Some((network.get_prefix(destination), arcs.map(|arc| (arc.link(), model.get_link_weight(arc))).collect()))
+    };
+    network.list_destinations().filter_map(find_route).collect()
+}
+
+/// Replaces each weight by its share of the packets, in millionths.
+fn compute_shares(mut routes: KernelRoutes) -> KernelRoutes {
+    for weights in routes.values_mut() {
+        let total: u64 = weights.values().sum();
+        weights.values_mut().for_each(|weight| *weight = *weight * 1_000_000 / total);
+    }
+    routes
 }
 
 fn load_policy(path: &Path) -> Arc<Policy> {
@@ -230,7 +284,11 @@ fn export_configurations(policy: &Path, directory: &Path, options: Arguments) ->
     run_json(0, &[command, options].concat())
 }
 
-fn describe_difference(table_name: &str, actual: &Routes, expected: &Routes) -> Option<String> {
+fn describe_difference<T: PartialEq + std::fmt::Debug>(
+    table_name: &str,
+    actual: &BTreeMap<IpNet, T>,
+    expected: &BTreeMap<IpNet, T>,
+) -> Option<String> {
     let prefix = actual.keys().chain(expected.keys()).find(|prefix| actual.get(prefix) != expected.get(prefix))?;
     Some(format!("{prefix}: {table_name} has {:?}, expected {:?}", actual.get(prefix), expected.get(prefix)))
 }

@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 
 /// For each routed prefix, the link of the best route, or `None` for the router's own origination.
 pub(crate) type Routes = BTreeMap<IpNet, Option<LinkId>>;
+/// For each routed prefix, the links that carry its packets, each with its weight.
+pub(crate) type KernelRoutes = BTreeMap<IpNet, BTreeMap<LinkId, u64>>;
 
 /// Routers forward packets, whether or not they have a route back to the source.
 const KERNEL_SETTINGS: [(&str, &str); 4] = [
@@ -119,19 +121,33 @@ impl Daemon {
     }
 
     pub(crate) fn read_routes(&self) -> Routes {
+        self.read_tables("")
+    }
+
+    /// Returns the routes of the only generation, which the master tables rank again with `multipath`.
+    pub(crate) fn read_advertised_routes(&self) -> Routes {
+        self.read_tables("table all")
+    }
+
+    /// A route of a later table replaces that of an earlier one.
+    fn read_tables(&self, tables: &str) -> Routes {
         let parse_route = |line: &str| Some((line.split(' ').next()?.parse().ok()?, parse_link(line, "_link")));
-        self.run_birdc("show route primary").lines().filter_map(parse_route).collect()
+        self.run_birdc(&format!("show route primary {tables}")).lines().filter_map(parse_route).collect()
     }
 
     /// Returns the routes that BIRD installed in the kernel.
-    pub(crate) fn read_kernel_routes(&self) -> Routes {
+    pub(crate) fn read_kernel_routes(&self) -> KernelRoutes {
         let read_table = |(family, default_prefix)| {
-            run_tool(Command::new("ip").args([family, "route", "show", "protocol", "bird"]))
+            run_tool(Command::new("ip").args([family, "-oneline", "route", "show", "protocol", "bird"]))
                 .replace("default", default_prefix)
         };
         let parse_route = |line: &str| {
             let prefix = line.trim_start_matches("unreachable ").split(' ').next()?.parse().ok()?;
-            Some((prefix, parse_link(line, "dev link")))
+            let parse_next_hop = |text: &str| {
+                let weight = text.split_once("weight ").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
+                Some((parse_link(text, "dev link")?, weight.unwrap_or(1)))
+            };
+            Some((prefix, line.split("nexthop").filter_map(parse_next_hop).collect()))
         };
         let tables = self.run_in_namespace(|| [("-4", "0.0.0.0/0"), ("-6", "::/0")].map(read_table));
         tables.concat().lines().filter_map(parse_route).collect()

@@ -72,7 +72,8 @@ fn removing_a_parallel_link_keeps_the_session_of_the_other() {
     comparison.reload_configurations();
     comparison.wait_for_agreement("removal", || {
         let routes = comparison.get_daemon("a").read_kernel_routes();
-        (routes.values().flatten().collect_vec() != [&LinkId(1), &LinkId(1)]).then(|| format!("{routes:?}"))
+        (routes.values().flat_map(|links| links.keys()).collect_vec() != [&LinkId(1), &LinkId(1)])
+            .then(|| format!("{routes:?}"))
     });
 }
 

@@ -8,6 +8,7 @@ mod daemons;
 mod edits;
 mod forwarding;
 mod limits;
+mod multipath;
 mod packets;
 mod refusals;
 mod traffic;
@@ -63,7 +64,7 @@ fn bird_agrees_on_the_example_policies() {
         get_repository_path("examples/policies/accepted").read_dir().unwrap().map(|entry| entry.unwrap().path());
     let policies = paths.filter(|path| path.extension().is_some_and(|extension| extension == "mr"));
     let exported: Vec<_> = policies.filter(|policy| compare_if_exported(policy, directory.path())).collect();
-    for name in ["avoid-region", "delay-first", "hot-potato", "optional-med", "rasmark", "widest"] {
+    for name in ["avoid-region", "delay-first", "equal-cost", "hot-potato", "optional-med", "rasmark", "widest"] {
         assert!(exported.contains(&get_policy(name)), "{name} did not export");
     }
 }

@@ -19,6 +19,7 @@ mod gate;
 mod lifecycle;
 mod membership;
 mod merges;
+mod multipath;
 mod operations;
 mod outages;
 mod outcomes;

@@ -28,6 +28,25 @@ impl<'a> Checker<'a> {
         Some(algebra)
     }
 
+    /// Fails if the policy has several calls of `constructor`, or one that an operator can reset.
+    pub(super) fn check_unique_position(&mut self, root: &Algebra, constructor: &str) -> Option<()> {
+        let nodes = root.list_nodes();
+        let mut calls = nodes.iter().filter(|node| node.get_constructor() == constructor);
+        let Some(first) = calls.next() else { return Some(()) };
+        let can_reset = |node: &&Algebra| {
+            matches!(node.kind, AlgebraKind::Scoped { .. } | AlgebraKind::Union { .. })
+                && node.list_nodes().into_iter().any(|inner| std::ptr::eq(inner, *first))
+        };
+        let (culprit, message) = match (calls.next(), nodes.iter().any(can_reset)) {
+            (Some(second), _) => (second, format!("a policy can have only one `{constructor}`")),
+            (_, true) => (first, format!("a `{constructor}` cannot be within `scoped` or `union`")),
+            _ => return Some(()),
+        };
+        // A generated operand has the span of the constructor's name.
+        let span = culprit.children.first().filter(|child| child.is_generated()).unwrap_or(culprit).span;
+        self.report_error(Diagnostic::error(span, message))
+    }
+
     /// Flattening copies the condition of `scoped` or `union` into each component and denial below it.
     fn charge_copies(&mut self, algebra: &Algebra, body_size: usize) -> Option<()> {
         let value_count = count_operator_values(&algebra.kind).min(body_size / CHECKED_VALUE_SIZE);
@@ -59,6 +78,7 @@ impl<'a> Checker<'a> {
                 }
             }
             Body::Lex => AlgebraKind::Lex,
+            Body::Multipath(multipath) => AlgebraKind::Multipath(multipath),
             Body::RouteMap(_) | Body::Hierarchy(_) => unreachable!("the caller completes these"),
             Body::Scoped(condition) => {
                 let condition = self.check_condition(condition);

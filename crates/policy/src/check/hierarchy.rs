@@ -50,7 +50,7 @@ impl<'a> Checker<'a> {
         Some((Body::Hierarchy(lowering), vec![child]))
     }
 
-    fn check_required_attribute(&mut self, term: Term<'a>, scope: Scope) -> Option<AttributeId> {
+    pub(super) fn check_required_attribute(&mut self, term: Term<'a>, scope: Scope) -> Option<AttributeId> {
         let term = self.expand_term(term)?;
         let ExprKind::Field(field) = term.kind() else { return self.report_mismatch(term, "an attribute", &[]) };
         let id = self.resolve_attribute(term, field)?.1.attribute?;
@@ -147,22 +147,5 @@ impl<'a> Checker<'a> {
             }
             _ => Some(operand),
         })
-    }
-
-    /// Fails if the policy has several hierarchies, or one that an operator can reset.
-    pub(super) fn check_hierarchy_position(&mut self, root: &Algebra) -> Option<()> {
-        let nodes = root.list_nodes();
-        let mut hierarchies = nodes.iter().filter(|node| matches!(node.kind, AlgebraKind::Hierarchy { .. }));
-        let Some(first) = hierarchies.next() else { return Some(()) };
-        let can_reset = |node: &&&Algebra| {
-            matches!(node.kind, AlgebraKind::Scoped { .. } | AlgebraKind::Union { .. })
-                && node.components.contains(&first.components.start)
-        };
-        let (culprit, message) = match (hierarchies.next(), nodes.iter().find(can_reset)) {
-            (Some(second), _) => (second, "a policy can have only one `hierarchy`"),
-            (_, Some(_)) => (first, "a `hierarchy` cannot be within `scoped` or `union`"),
-            _ => return Some(()),
-        };
-        self.report_error(Diagnostic::error(culprit.children[0].span, message))
     }
 }

@@ -23,6 +23,7 @@ mod expand;
 mod hierarchy;
 mod list_attribute;
 mod members;
+mod multipath;
 mod narrowing;
 mod outline;
 mod pattern;
@@ -156,9 +157,10 @@ pub(crate) fn check_modules(
     let parts = Arc::new((modules.clone(), data_files, checker.tracer.retained));
     let policy = declaration.zip(algebra).filter(|_| errors.is_empty()).map(|(declaration, algebra)| {
         let (components, denials) = algebra.flatten();
+        let multipath = algebra.find_multipath().map(|(multipath, _)| multipath);
         Policy {
             name: files.get_text(declaration.get_name_span()).into_owned(),
-            program: Program { components, denials, ..tables }.into(),
+            program: Program { components, denials, multipath, ..tables }.into(),
             algebra,
             body_span: declaration.get_body().span(),
             warnings,
@@ -226,7 +228,7 @@ impl<'a> Checker<'a> {
         self.declare_ends();
         self.start_tracing();
         let algebra = self.complete_algebra(outline)?;
-        self.check_hierarchy_position(&algebra)?;
+        ["hierarchy", "multipath"].into_iter().try_for_each(|name| self.check_unique_position(&algebra, name))?;
         let algebra = self.add_boundary(algebra)?;
         self.append_ends(algebra)
     }

@@ -11,7 +11,7 @@ use crate::hierarchy::HierarchyLowering;
 use crate::limits::MAX_COMPONENT_COUNT;
 use crate::syntax::Items;
 use crate::syntax::ast::{Block, Call, Expr, ExprKind, RelativeSpan};
-use crate::{AbsentRank, ComponentId, Diagnostic, Span};
+use crate::{AbsentRank, ComponentId, Diagnostic, Multipath, Span};
 
 /// An algebra whose actions and conditions have not been checked.
 pub(super) struct Outline<'a> {
@@ -29,6 +29,7 @@ pub(super) enum Body<'a> {
     /// A base algebra, with or without `optional`.
     Base(Rules<'a>),
     Lex,
+    Multipath(Multipath),
     Scoped(Term<'a>),
     Filter(&'a Items<(Expr, RelativeSpan)>),
     Union(Rules<'a>),
@@ -67,7 +68,7 @@ pub(super) fn list_constructors() -> impl Iterator<Item = &'static str> {
 
 /// A definition with parameters hides those that [`list_constructors`] lacks, because a stored policy may have one.
 fn list_all_constructors() -> impl Iterator<Item = &'static str> {
-    list_constructors().chain(["route_map", "hierarchy"])
+    list_constructors().chain(["route_map", "hierarchy", "multipath"])
 }
 
 impl Outline<'_> {
@@ -157,6 +158,7 @@ impl<'a> Checker<'a> {
             "filter" => self.outline_filter(term, call)?,
             "union" => self.outline_union(term, call)?,
             "hierarchy" => self.outline_hierarchy(term, call)?,
+            "multipath" => self.outline_multipath(term, call)?,
             "route_map" => self.outline_route_map(term, call)?,
             name => {
                 let Some(constructor) = BASE_CONSTRUCTORS.iter().find(|constructor| constructor.name == name) else {

@@ -75,7 +75,7 @@ impl Rules {
 }
 
 impl Declarations {
-    fn new(Program { attributes, symbols, prefix_lists: _, components, denials: _ }: &Program) -> Self {
+    fn new(Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath }: &Program) -> Self {
         let remove_actions = |component: &Component| Component {
             originate: Action::create_keep(),
             extend: Action::create_keep(),
@@ -83,7 +83,7 @@ impl Declarations {
         };
         let (attributes, symbols, components) =
             (attributes.clone(), symbols.clone(), components.iter().map(remove_actions).collect());
-        Self::from_program(Program { attributes, symbols, components, ..Program::default() })
+        Self::from_program(Program { attributes, symbols, components, multipath: *multipath, ..Program::default() })
     }
 
     fn from_program(program: Program) -> Self {
@@ -99,14 +99,16 @@ impl Declarations {
     }
 
     pub(super) fn decode(bytes: &[u8]) -> Option<Self> {
-        let (mut attributes, symbols, components): (Vec<_>, _, _) = postcard::from_bytes(bytes).ok()?;
+        let (mut attributes, symbols, components, multipath): (Vec<_>, _, _, _) = postcard::from_bytes(bytes).ok()?;
         list_declared_spans(&mut attributes).zip(0..).for_each(|(span, index)| span.start = index);
-        Some(Self::from_program(Program { attributes, symbols, components, ..Program::default() }))
+        Some(Self::from_program(Program { attributes, symbols, components, multipath, ..Program::default() }))
     }
 }
 
-fn encode_declarations(Program { attributes, symbols, prefix_lists: _, components, denials: _ }: &Program) -> Vec<u8> {
-    postcard::to_stdvec(&(attributes, symbols, components)).expect("the length of each sequence is known")
+fn encode_declarations(
+    Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath }: &Program,
+) -> Vec<u8> {
+    postcard::to_stdvec(&(attributes, symbols, components, multipath)).expect("the length of each sequence is known")
 }
 
 impl CompiledPolicy {

@@ -76,6 +76,7 @@ impl<'a> Layout<'a> {
                 self.visit_component(component, first)
             }
             AlgebraKind::Lex
+            | AlgebraKind::Multipath(_)
             | AlgebraKind::Scoped { .. }
             | AlgebraKind::Filter { .. }
             | AlgebraKind::Hierarchy { .. } => {}

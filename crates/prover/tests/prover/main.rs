@@ -4,6 +4,7 @@ mod compatibility;
 mod enumeration;
 mod invariants;
 mod large_policies;
+mod multipath;
 mod random;
 mod repairs;
 mod unrelated_rules;

@@ -248,10 +248,8 @@ fn read_state(
     report.connectivity.add_member(local, &view.missing_peers);
     if let (Query::Routes(lookups, _), Some(shard)) = (query, shard) {
         let destinations = find_destinations(network, lookups);
-        for router in placement.list_routers(local).filter(|&router| network.is_router_live(router)) {
-            let selections = destinations.iter().map(|&destination| shard.get_selection(router, destination));
-            report.selections.insert(router, selections.collect());
-        }
+        let routers: Vec<_> = placement.list_routers(local).filter(|&router| network.is_router_live(router)).collect();
+        report.fib_entries.extend(routers.iter().copied().zip(shard.list_fib_entries(&routers, &destinations)));
     }
     report
 }

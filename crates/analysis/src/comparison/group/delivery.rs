@@ -11,8 +11,8 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::RouterId;
 
-/// From where a change takes the packets that it sends to another owner.
-#[derive(Clone, Copy)]
+/// From where a change takes the packets that it sends to another owner. The worse is the greater.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum OwnerChange {
     FromDefaultRoute,
     FromOtherPrefix,
@@ -29,9 +29,9 @@ impl GroupComparison<'_> {
         // Such packets follow a covering route, whose own packets show whether it has become worse.
         let is_filtered = self.forwardings.iter().all(Forwarding::is_filtered_everywhere);
         let is_discarded = |router| {
-            forest
-                .get_endpoint(router)
-                .is_some_and(|end| self.forwardings[NEW].find_outcome(end) == PacketOutcome::Discarded)
+            let mut outcomes =
+                forest.list_endpoints(router).map(|end| self.forwardings[NEW].find_outcome(end)).peekable();
+            outcomes.peek().is_some() && outcomes.all(|outcome| outcome != PacketOutcome::Dropped)
         };
         let (mut lost, mut repaired, mut dropped, mut diverted) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let (mut origin_changed_count, mut unreachable_count) = (0, 0);
@@ -41,21 +41,29 @@ impl GroupComparison<'_> {
             if !pair.networks[NEW].is_router_live(router) {
                 continue;
             }
-            let is_dropped = old_forest.is_delivered(old) && !forest.is_delivered(router);
+            let is_dropped = (old_forest.is_delivered(old) && !forest.is_delivered(router))
+                || (old_forest.is_partly_delivered(old) && !forest.is_partly_delivered(router));
             let is_repaired = !old_forest.is_delivered(old) && forest.is_delivered(router);
             if old_forest.has_route(old) && !forest.has_route(router) {
                 (if is_repaired { &mut repaired } else { &mut lost }).push(Violation::new(router));
             } else if is_dropped && !(is_filtered && is_discarded(router)) {
                 dropped.push(Violation::new(router));
             }
-            unreachable_count += u64::from(is_dropped);
-            let Some(endpoints) = old_forest.get_endpoint(old).zip(forest.get_endpoint(router)) else { continue };
-            origin_changed_count += u64::from(pair.match_router(NEW, endpoints.1) != Some(endpoints.0));
-            let owner_change = match last_result {
-                Some((last_endpoints, owner_change)) if last_endpoints == endpoints => owner_change,
-                _ => *owner_changes.entry(endpoints).or_insert_with(|| self.find_owner_change(endpoints)),
+            unreachable_count += u64::from(is_dropped && old_forest.is_delivered(old));
+            let find_owner_change = |endpoints| {
+                let owner_change = match last_result {
+                    Some((last_endpoints, owner_change)) if last_endpoints == endpoints => owner_change,
+                    _ => *owner_changes.entry(endpoints).or_insert_with(|| self.find_owner_change(endpoints)),
+                };
+                last_result = Some((endpoints, owner_change));
+                owner_change
             };
-            last_result = Some((endpoints, owner_change));
+            let Some((has_other_endpoint, owner_change)) =
+                self.compare_endpoints(forests, [old, router], find_owner_change)
+            else {
+                continue;
+            };
+            origin_changed_count += u64::from(has_other_endpoint);
             match owner_change {
                 Some(OwnerChange::FromDefaultRoute) => reassigned.push(Violation::new(router)),
                 Some(OwnerChange::FromOtherPrefix) => diverted.push(Violation::new(router)),
@@ -74,13 +82,33 @@ impl GroupComparison<'_> {
             let prefixes = self.select_members(|member| inventory.find_destination(&member.prefix).is_some());
             self.count_findings(FindingKind::Loss, &prefixes, &repaired, false, &mut counts.lost);
         }
-        if origin_changed_count + unreachable_count > 0 || !diverted.is_empty() {
+        if origin_changed_count + unreachable_count > 0 || !diverted.is_empty() || !dropped.is_empty() {
             let prefixes = self.select_members(|member| self.context.prefixes.has_packets(member));
             counts.origin_changed_count += origin_changed_count * prefixes.len() as u64;
             counts.unreachable_count += unreachable_count * prefixes.len() as u64;
             self.count_findings(FindingKind::Loss, &prefixes, &dropped, true, &mut counts.dropped);
             self.count_findings(FindingKind::Diversion, &prefixes, &diverted, true, &mut counts.diverted);
         }
+    }
+
+    /// If the packets of one loaded router end at originations on both sides, returns whether those differ, and the worst
+    /// change of owner. A new endpoint is a change only if it is one from each old endpoint.
+    #[inline]
+    pub(super) fn compare_endpoints(
+        &self,
+        [old, new]: &[PathForest; 2],
+        ids: [RouterId; 2],
+        mut find_owner_change: impl FnMut((RouterId, RouterId)) -> Option<OwnerChange>,
+    ) -> Option<(bool, Option<OwnerChange>)> {
+        let (pair, endpoints) = (self.context.pair, old.get_endpoint(ids[OLD]).zip(new.get_endpoint(ids[NEW]))?);
+        if !old.has_several_endpoints(ids[OLD]) && !new.has_several_endpoints(ids[NEW]) {
+            return Some((pair.match_router(NEW, endpoints.1) != Some(endpoints.0), find_owner_change(endpoints)));
+        }
+        let (old_ends, ends) = (old.list_endpoints(ids[OLD]), new.list_endpoints(ids[NEW]));
+        let counterparts = ends.clone().map(|end| pair.match_router(NEW, end));
+        let has_other_endpoint = counterparts.sorted_unstable().ne(old_ends.clone().map(Some).sorted_unstable());
+        let changes = ends.map(|end| old_ends.clone().map(|old_end| find_owner_change((old_end, end))).min().flatten());
+        Some((has_other_endpoint, changes.max().flatten()))
     }
 
     /// Counts the packets of `violations`, which the change takes from a default route. Those that carry traffic in either

@@ -1,10 +1,11 @@
 //! Follows the demands of one group from their old paths to their new ones.
 
 use super::GroupComparison;
-use crate::comparison::counts::{Accumulator, RateChanges};
+use crate::comparison::counts::{Accumulator, DemandChanges, RateChanges};
 use crate::comparison::moved_demands::Move;
 use crate::diff::{NEW, OLD, PrefixPair};
-use crate::forwarding::PathForest;
+use crate::forwarding::{Branches, Forwarding, PathForest};
+use foldhash::HashMap;
 use metaroute_network::{ArcId, Demand, Rate, RouterId};
 use std::cmp::Reverse;
 
@@ -51,19 +52,25 @@ impl GroupComparison<'_> {
         if old_router.is_some_and(|router| !old.is_loaded(router)) {
             return;
         }
+        let is_redivided = self.context.redivided_targets.contains(target_index as usize);
+        if let Some(old_router) = old_router.filter(|&id| old.is_delivered(id) && new.is_delivered(router))
+            && self.context.delay_index.is_some()
+        {
+            counts.latency.by_rate.add_change([old.get_value(old_router), new.get_value(router)], rate);
+        }
+        let moved = Move { rate: Reverse(rate), target_index, router, prefix: member.prefix, diverting_router: router };
+        if self.forwardings.iter().any(Forwarding::is_multipath) {
+            return self.compare_divided_demand(moved, is_redivided, changes);
+        }
         let old_arcs =
             old_router.into_iter().flat_map(|router| old.list_arcs(router)).map(|arc| pair.match_arc(OLD, arc));
         let mut ignored_rates = RateChanges::default();
-        let is_redivided = self.context.redivided_targets.contains(target_index as usize);
         let rates = if is_redivided { &mut ignored_rates } else { &mut changes.rates };
         match (old_router.filter(|&router| old.is_delivered(router)), new.is_delivered(router)) {
             (None, false) => {}
             (None, true) => rates.newly_delivered += rate,
             (Some(_), false) => rates.newly_dropped += rate,
             (Some(old_router), true) => {
-                if self.context.delay_index.is_some() {
-                    counts.latency.by_rate.add_change([old.get_value(old_router), new.get_value(router)], rate);
-                }
                 let kept_fraction = self.compute_kept_fraction(forests, [old_router, router]);
                 if kept_fraction == 1.0 {
                     return;
@@ -83,8 +90,52 @@ impl GroupComparison<'_> {
                 continue;
             }
             let diverting_router = *diversion.get_or_insert(pair.networks[NEW].get_receiver(arc));
-            let added = Move { rate: Reverse(rate), target_index, router, prefix: member.prefix, diverting_router };
-            changes.largest_moves.add_move(arc, added);
+            changes.largest_moves.add_move(arc, Move { diverting_router, ..moved });
+        }
+    }
+
+    /// As [`Self::compare_demand`], for a `demand` whose paths may branch on either side.
+    fn compare_divided_demand(&self, demand: Move, is_redivided: bool, changes: &mut DemandChanges) {
+        let (pair, Move { router, rate: Reverse(rate), .. }) = (self.context.pair, demand);
+        let old = pair.match_router(NEW, router).map(|router| Branches::new(&self.forwardings[OLD], router));
+        let new = Branches::new(&self.forwardings[NEW], router);
+        // By arc of the changed network: its rate in the base, and its share of the packets of its receiver there.
+        let mut old_arcs = HashMap::<ArcId, (Rate, f64)>::default();
+        let old_rate = old.as_ref().map_or(0, |old| {
+            old_arcs
+                .extend(old.list_shares().filter_map(|(arc, share)| Some((pair.match_link(OLD, arc)?, (0, share)))));
+            old.divide_rate(rate, |arc, rate| {
+                pair.match_link(OLD, arc).into_iter().for_each(|arc| old_arcs.entry(arc).or_default().0 = rate)
+            })
+        });
+        // By router: the one at which its additional packets leave their old paths.
+        let mut diversions = HashMap::<RouterId, RouterId>::default();
+        let new_rate = new.divide_rate(rate, |arc, rate| {
+            let added_rate = rate - old_arcs.get(&arc).map_or(0, |old| old.0);
+            if added_rate > 0 {
+                let [receiver, sender] = [arc, arc.reverse()].map(|arc| pair.networks[NEW].get_receiver(arc));
+                let diverting_router = diversions.get(&receiver).copied().unwrap_or(receiver);
+                diversions.entry(sender).or_insert(diverting_router);
+                changes.largest_moves.add_move(arc, Move { rate: Reverse(added_rate), diverting_router, ..demand });
+            }
+        });
+        if self.context.has_comparable_flows {
+            changes.flows.add_demand(&self.forwardings[OLD], Demand { router, rate: -rate });
+            changes.flows.add_demand(&self.forwardings[NEW], Demand { router, rate });
+        }
+        let was_endpoint = |endpoint| {
+            let is_endpoint = |id| old.iter().flat_map(Branches::list_endpoints).any(|other| other == id);
+            pair.match_router(NEW, endpoint).is_some_and(|id| is_endpoint(id) && self.forwardings[OLD].delivers_at(id))
+        };
+        let kept_fraction =
+            new.compute_common_fraction(|arc| old_arcs.get(&arc).map_or(0.0, |old| old.1), was_endpoint);
+        let delivered_rate = old_rate.min(new_rate);
+        if !is_redivided {
+            changes.rates.merge(RateChanges {
+                moved: (delivered_rate - (kept_fraction * rate as f64).round() as Rate).max(0),
+                newly_dropped: old_rate - delivered_rate,
+                newly_delivered: new_rate - delivered_rate,
+            });
         }
     }
 }

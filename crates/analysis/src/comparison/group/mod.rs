@@ -16,7 +16,7 @@ use crate::assertions::{CheckResults, Checks, Violation};
 use crate::diff::{NEW, OLD, PrefixPair, RouterPair};
 use crate::forwarding::{Forwarding, PathForest, Zones};
 use crate::gate::{FindingCounter, PairSet};
-use crate::path::list_names;
+use crate::path::{Path, list_names};
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
 
@@ -195,14 +195,9 @@ impl<'a> GroupComparison<'a> {
     ) {
         if !prefixes.is_empty() && !violations.is_empty() {
             let kind = if check_index == Checks::LEAK_INDEX { FindingKind::Leak } else { FindingKind::Assertion };
-            let judges_packets = self.context.sides[NEW].index.checks.items[check_index].judges_packets;
-            self.count_findings(
-                kind,
-                prefixes,
-                violations,
-                judges_packets,
-                &mut counts.violations.get_counters(check_index).new,
-            );
+            let list_paths = &|router| self.list_violating_paths(router, check_index);
+            let counter = &mut counts.violations.get_counters(check_index).new;
+            self.context.exemptions.count_findings(kind, PairSet { prefixes, violations, list_paths }, counter);
         }
     }
 
@@ -215,11 +210,10 @@ impl<'a> GroupComparison<'a> {
         counts: &mut PathCounts,
     ) {
         let Some(&prefix) = prefixes.first() else { return };
-        let judges_packets = self.context.sides[NEW].index.checks.items[check_index].judges_packets;
         let route = (prefix, self.context.pair.networks[NEW].get_router_name(worst.router));
         let counter = &mut counts.violations.get_counters(check_index).preexisting;
         counter.add_routes(prefixes.len() * router_count, worst.get_measured_value(), route, || {
-            self.list_paths(worst.router, judges_packets)
+            self.list_violating_paths(worst.router, check_index)
         });
     }
 
@@ -238,7 +232,11 @@ impl<'a> GroupComparison<'a> {
             let is_checked = |side: usize| ids[side].is_some_and(|id| checks[side].is_router_checked[id.index()]);
             let get_route =
                 |side: usize| ids[side].map_or(Selection::Prohibited, |id| self.forwardings[side].get_route(id));
-            (is_checked(OLD) || is_checked(NEW)) && pair.classify_change(**ids, [OLD, NEW].map(get_route)).is_some()
+            let list_branches =
+                |side: usize| ids[side].map(|id| self.forwardings[side].list_branch_arcs(id)).unwrap_or_default();
+            (is_checked(OLD) || is_checked(NEW))
+                && (pair.classify_change(**ids, [OLD, NEW].map(get_route)).is_some()
+                    || pair.find_changed_branch(&[OLD, NEW].map(list_branches)).is_some())
         };
         let routers = router_pairs
             .iter()
@@ -264,18 +262,24 @@ impl<'a> GroupComparison<'a> {
         follows_packets: bool,
         counter: &mut FindingCounter,
     ) {
-        let list_paths = &|router| self.list_paths(router, follows_packets);
+        let list_paths =
+            &|router| self.list_paths(router, |side, id| self.forwardings[side].trace_path(id, follows_packets));
         self.context.exemptions.count_findings(kind, PairSet { prefixes, violations, list_paths }, counter);
     }
 
+    fn list_violating_paths(&self, router: RouterId, check_index: usize) -> [Vec<String>; 2] {
+        self.list_paths(router, |side, id| {
+            self.context.sides[side].index.checks.trace_violation(check_index, &self.forwardings[side], id)
+        })
+    }
+
     /// Returns the router names of the old and the new path. `router` is an id of a [`PairSet`].
-    fn list_paths(&self, router: RouterId, follows_packets: bool) -> [Vec<String>; 2] {
+    fn list_paths(&self, router: RouterId, trace_path: impl Fn(usize, RouterId) -> Option<Path>) -> [Vec<String>; 2] {
         let pair = self.context.pair;
         let ids = match router.0.checked_sub(pair.networks[NEW].router_count() as u32).map(RouterId) {
             None => [pair.match_router(NEW, router), Some(router)],
             removed => [removed, None],
         };
-        let trace_path = |side: usize| self.forwardings[side].trace_path(ids[side]?, follows_packets);
-        [OLD, NEW].map(|side| list_names(trace_path(side).as_ref(), pair.networks[side]))
+        [OLD, NEW].map(|side| list_names(ids[side].and_then(|id| trace_path(side, id)).as_ref(), pair.networks[side]))
     }
 }

@@ -89,7 +89,9 @@ impl<'a> GroupComparison<'a> {
                 ends.map(|end| region_ids[end.index()]),
                 || {
                     let [from_region, to_region] = ends.map(|end| get_region(network, end).to_owned());
-                    let [old_path, path] = self.list_paths(router, true);
+                    let [old_path, path] = self.list_paths(router, |side, id| {
+                        self.context.sides[side].index.checks.trace_worst_path(delay_index, &self.forwardings[side], id)
+                    });
                     let router = network.get_router_name(router).to_owned();
                     let example = RouteExample { failure: None, prefix, router, path, old_path };
                     LatencyIncrease { from_region, to_region, old_delay_us, delay_us, example }

@@ -10,6 +10,7 @@ use crate::comparison::counts::{Accumulator, PathCounts};
 use crate::comparison::heads::{MAX_VISITED_FRACTION, list_heads};
 use crate::comparison::side::{ClassSummary, ViolationSummary};
 use crate::diff::{NEW, OLD};
+use crate::forwarding::Branches;
 
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
@@ -37,7 +38,7 @@ impl GroupComparison<'_> {
             self.members.iter().all(|member| self.context.has_same_checks(member))
                 && !(difference.has_other_topology && summary.reads_topology(checks))
         })?;
-        let heads = list_heads(pair, difference, &self.forwardings)?;
+        let heads = list_heads(pair, difference, &self.forwardings, &mut accumulator.forests[NEW])?;
         let shifts = self.find_shifts(&heads, difference, &summary.margins, accumulator);
         let routers = self.list_visited_routers(&heads, &shifts, accumulator)?;
         let counterparts = routers.iter().filter_map(|&router| pair.match_router(NEW, router));
@@ -89,9 +90,8 @@ impl GroupComparison<'_> {
         let router_checks = checks[NEW].list_router_checks(&self.selected);
         let may_have_edited_relation = |head| {
             self.context.base_triggers.is_some()
-                && forests[NEW]
-                    .list_arcs(head)
-                    .flat_map(|arc| self.forwardings[NEW].list_members(arc))
+                && Branches::new(&self.forwardings[NEW], head)
+                    .list_arcs()
                     .any(|arc| difference.arcs.contains(arc.index()))
         };
         let find_shift = |&head: &RouterId| {
@@ -101,14 +101,12 @@ impl GroupComparison<'_> {
                 && forests[OLD].has_route(ids[OLD]) == forests[NEW].has_route(head)
                 && !may_have_edited_relation(head)
                 && router_checks.len() <= MAX_ROUTER_CHECK_COUNT
-                && router_checks.iter().all(|&index| Checks::has_same_state(checks, index, forests, ids));
-            let endpoints = forests[OLD].get_endpoint(ids[OLD]).zip(forests[NEW].get_endpoint(head))?;
-            let has_other_endpoint = pair.match_router(NEW, endpoints.1) != Some(endpoints.0);
-            (has_same_outcome && self.find_owner_change(endpoints).is_none()).then_some(Shift {
-                ids,
-                delays: [0; 2],
-                has_other_endpoint,
-            })
+                && router_checks
+                    .iter()
+                    .all(|&index| Checks::has_same_state(checks, index, (&self.forwardings, forests), ids));
+            let (has_other_endpoint, owner_change) =
+                self.compare_endpoints(forests, ids, |endpoints| self.find_owner_change(endpoints))?;
+            (has_same_outcome && owner_change.is_none()).then_some(Shift { ids, delays: [0; 2], has_other_endpoint })
         };
         let mut shifts = heads.iter().map(find_shift).collect_vec();
         for (index, &margin) in margins.iter().enumerate() {

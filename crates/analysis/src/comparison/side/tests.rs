@@ -56,7 +56,8 @@ fn edit_makes_heads_only_of_the_routers_whose_members_change() {
             let destination = network.find_destination(&prefix.parse().unwrap()).unwrap();
             let forwardings =
                 [&old, &new].map(|side| side.classes.get_forwarding(Some(side.get_class(destination)), true));
-            let heads = list_heads(&pair, &difference, &forwardings).expect("few routers are heads");
+            let heads = list_heads(&pair, &difference, &forwardings, &mut PathForest::new(forwardings[1].network))
+                .expect("few routers are heads");
             assert_eq!(heads.into_iter().map(|id| network.get_router_name(id)).collect_vec(), expected, "{action}");
         }
     }

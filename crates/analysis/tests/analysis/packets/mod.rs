@@ -3,6 +3,7 @@
 mod cases;
 mod edits;
 mod gate;
+mod multipath;
 mod parallel_links;
 mod properties;
 mod random;

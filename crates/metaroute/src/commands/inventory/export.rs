@@ -1,7 +1,7 @@
 //! `metaroute export`.
 
 use crate::commands::warnings::print_policy_warnings;
-use crate::output::{ExitStatus, Output, StatusError, start_progress};
+use crate::output::{ExitStatus, Output, StatusError, print_diagnostic, start_progress};
 use metaroute_bird::{ExportDirectory, ExportError, ExportReport};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
@@ -50,6 +50,13 @@ impl BirdArguments {
             error => error.into(),
         })?;
         drop(progress);
+        if let routers @ [first, ..] = &report.routers_above_max_paths[..] {
+            print_diagnostic(format_args!(
+                "Warning: {} of the routers, such as {first}, have more links than the `max` of `multipath`. \
+                 Where more than `max` tie, BIRD may use other links than the simulation does.",
+                routers.len()
+            ));
+        }
         output.print_report(&report, || render_report(&report))
     }
 }

@@ -98,7 +98,7 @@ pub(super) fn run_phases(
         dispute_wheel: simulation.dispute_wheel().cloned(),
         routes: simulation.is_converged().then(|| FinalRoutes {
             network: scenario.network,
-            get_selection: Box::new(move |router, destination| simulation.get_selection(router, destination)),
+            get_fib_entry: Box::new(move |router, destination| simulation.get_selection(router, destination).into()),
         }),
     })
 }

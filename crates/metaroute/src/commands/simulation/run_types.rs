@@ -1,7 +1,7 @@
 //! The inputs and the outcome of `simulate`, with either protocol.
 
 use metaroute_analysis::{Assertions, BaseVersion, DryRunReport, LinkLoad, Overrides};
-use metaroute_engine::{Model, Selection};
+use metaroute_engine::{FibEntry, Model};
 use metaroute_network::{DestinationId, EventScript, Network, RouterId};
 use metaroute_plain::DisputeWheel;
 use std::sync::Arc;
@@ -29,5 +29,5 @@ pub(super) struct Outcome {
 
 pub(super) struct FinalRoutes {
     pub(super) network: Network,
-    pub(super) get_selection: Box<dyn Fn(RouterId, DestinationId) -> Selection + Send>,
+    pub(super) get_fib_entry: Box<dyn Fn(RouterId, DestinationId) -> FibEntry + Send>,
 }

@@ -110,10 +110,10 @@ impl Arguments {
         } else {
             self.run_protocol(inputs)
         }?;
-        if let (Some(path), Some(FinalRoutes { network, get_selection })) = (&self.routes_out, &outcome.routes) {
+        if let (Some(path), Some(FinalRoutes { network, get_fib_entry })) = (&self.routes_out, &outcome.routes) {
             let version = outcome.report.phases.last().map(|phase| phase.version);
             let get_version = |router| version.filter(|_| network.is_router_live(router));
-            let rows = analysis::list_routes(network, &lookups, get_version, get_selection);
+            let rows = analysis::list_routes(network, &lookups, get_version, get_fib_entry);
             write_output_file(path, |file| Ok(analysis::write_routes_csv(rows, file)?))?;
         }
         if let Some((path, loads)) = self.loads_out.as_ref().zip(outcome.loads.as_ref()) {
@@ -253,7 +253,7 @@ fn run_phases(
     let loads = needs_loads.then(|| analysis::compute_link_loads(&simulation));
     let routes = FinalRoutes {
         network: simulation.model().network().clone(),
-        get_selection: Box::new(move |router, destination| simulation.get_selection(router, destination)),
+        get_fib_entry: Box::new(move |router, destination| simulation.get_fib_entry(router, destination)),
     };
     Ok(Outcome { report, dispute_wheel: None, routes: Some(routes), loads })
 }

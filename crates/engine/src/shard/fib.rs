@@ -1,0 +1,44 @@
+//! The forwarding of a shard at rest. It depends only on the stable routes, so a read computes it and nothing stores it.
+
+use super::Shard;
+use super::context::Pool;
+use super::open_block::OpenBlock;
+use crate::FibEntry;
+use crate::simd::LaneMask;
+use itertools::Itertools;
+use metaroute_network::{DestinationId, RouterId};
+
+impl Shard {
+    /// Returns, for each of `routers`, which must be local, its entry for each of `destinations`.
+    pub fn list_fib_entries(&self, routers: &[RouterId], destinations: &[DestinationId]) -> Vec<Vec<FibEntry>> {
+        let (context, pool) = (&*self.context, Pool::default());
+        let (model, graph, bundles) = (context.model(), &context.graph, &context.graph.format.bundles);
+        let list_selections = |&router| destinations.iter().map(|&id| self.get_selection(router, id).into()).collect();
+        let mut entries: Vec<Vec<FibEntry>> = routers.iter().map(list_selections).collect();
+        if model.multipath().is_none() {
+            return entries;
+        }
+        let positions = destinations.iter().enumerate().filter_map(|(index, &destination)| {
+            context.setup.find_position(destination).map(|(block, lane)| (block, (index, lane)))
+        });
+        for (block, positions) in positions.into_group_map() {
+            let lanes = positions.iter().fold(0, |lanes: LaneMask, &(_, lane)| lanes | 1 << lane);
+            let stored = self.checkpoint.blocks[block].as_ref();
+            let mut open = OpenBlock::new(context, &pool, context.setup.order.get_classes(block), stored);
+            for node in (0..graph.routers.len() as u32).rev() {
+                open.block.restore_node(model, graph, node, lanes);
+            }
+            for (&router, entries) in routers.iter().zip(&mut entries) {
+                let arcs = bundles.get_incoming_bits(router).map(|bit| (bit, lanes));
+                let updates = open.block.find_ties((model, graph), arcs.collect());
+                for &(index, lane) in &positions {
+                    let ties = updates.iter().filter(|update| update.tied_lanes >> lane & 1 != 0);
+                    let ties = ties.map(|update| bundles.get_arc(update.bit));
+                    entries[index] = FibEntry::new(model, entries[index].selection, ties);
+                }
+            }
+            pool.return_value(open);
+        }
+        entries
+    }
+}

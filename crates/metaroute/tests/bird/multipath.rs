@@ -1,0 +1,51 @@
+//! `multipath` on random small networks.
+
+use crate::comparison::{list_kernel_routes, start_comparison};
+use crate::wiring::Wiring;
+use itertools::Itertools;
+use metaroute_testing::{create_rng, for_each_seed};
+use rand::Rng;
+
+const ROUTER_COUNT: u32 = 8;
+const DEFINITIONS: &str = r#"
+    attribute link.metric: 1..2
+    attribute link.bandwidth: 10..40
+    let igp = distance(max = 99) { originate 0  extend add link.metric }
+    let width = distance(max = 999) { originate 0  extend add link.bandwidth }
+    let filtered = filter(igp) { deny router.name in ["r1", "r4"] and prefix in [10.0.0.0/8 ge 24] }"#;
+const POLICIES: [&str; 3] = [
+    "multipath(filtered, max = 32)",
+    "lex(multipath(filtered, max = 32), width)",
+    "lex(multipath(filtered, max = 32, weight = link.bandwidth), width)",
+];
+
+#[test]
+fn bird_agrees_on_the_next_hops_of_random_networks() {
+    for_each_seed(6, |seed| {
+        let rng = &mut create_rng(seed);
+        let routers = format!("name\n{}", (0..ROUTER_COUNT).map(|index| format!("r{index}")).join("\n"));
+        let links = (1..ROUTER_COUNT).flat_map(|index| [index; 2]).map(|index| {
+            let [neighbor, metric, bandwidth] = [0..index, 1..3, 1..5].map(|range| rng.random_range(range));
+            format!("r{index},r{neighbor},{metric},{bandwidth}0\n")
+        });
+        let links = format!("router,neighbor,metric,bandwidth\n{}", links.collect::<String>());
+        let prefixes = (0..8).flat_map(|index| [format!("10.0.{index}.0/24"), format!("2001:db8:{index}::/48")]);
+        let rows = prefixes.chain(["10.0.0.0/16".to_owned()]).flat_map(|prefix| {
+            let origins = [(); 2].map(|()| rng.random_range(0..ROUTER_COUNT)).into_iter().dedup();
+            origins.map(move |origin| format!("{prefix},r{origin}\n"))
+        });
+        let policy = format!("{DEFINITIONS}\npolicy test = {}", POLICIES[seed as usize % POLICIES.len()]);
+        let destinations: String = rows.collect();
+        let Some(mut comparison) = start_comparison(&policy, [&routers, &links], &destinations, Wiring::PointToPoint)
+        else {
+            return;
+        };
+        let simulation = comparison.converge_network();
+        let mut routers = simulation.model().network().list_routers();
+        assert!(routers.any(|router| list_kernel_routes(&simulation, router).values().any(|links| links.len() > 1)));
+        comparison.fail_busiest_link();
+        comparison.assert_agreement("link failure");
+        comparison.withdraw_prefixes();
+        comparison.assert_agreement("withdrawal");
+    });
+}
