@@ -26,5 +26,5 @@ pub use metaroute_protocol::types::*;
 pub use read_conversion::{format_routes, parse_routes_request, to_audit_report};
 pub use regions::{Region, RegionGraph, RegionLink};
 pub use server::{serve_controller, serve_worker};
-pub use service::{Caller, ControlPlane, CsvStream, NetworkReader};
+pub use service::{Caller, ControlPlane, CsvStream, NetworkReader, PendingRequest, ReviewPlane};
 pub use validation::Validate;

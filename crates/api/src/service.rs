@@ -70,9 +70,34 @@ pub trait NetworkReader: Send + Sync + 'static {
     async fn read_routes(&self, request: RoutesRequest) -> ApiResult<RoutesResponse>;
 }
 
+/// The change request that an administrative write has become, if that waits for approval instead of taking effect.
+pub type PendingRequest = Option<RequestStatus>;
+
+/// The operations of a controller on change requests and the history. An unknown ID is `BadInput`.
+#[async_trait]
+pub trait ReviewPlane {
+    async fn list_requests(&self, query: RequestQuery) -> ApiResult<RequestList>;
+
+    async fn get_request(&self, id: String) -> ApiResult<RequestStatus>;
+
+    /// Returns the edited policy files of a change request.
+    async fn get_request_files(&self, id: String) -> ApiResult<RequestFiles>;
+
+    /// Approves or closes a change request, and returns its new status.
+    async fn review_request(&self, caller: Caller, id: String, action: ReviewAction) -> ApiResult<RequestStatus>;
+
+    async fn set_approval_rule(&self, caller: Caller, rule: ApprovalRule) -> ApiResult<PendingRequest>;
+
+    /// Removes the assertions that are attached to `version`.
+    async fn detach_assertions(&self, caller: Caller, version: u64) -> ApiResult<PendingRequest>;
+
+    /// Lists the writes that created no version, newest first.
+    async fn list_actions(&self, query: ActionQuery) -> ApiResult<Vec<ActionRecord>>;
+}
+
 /// The operations of a controller. A follower is asked only for tokens, `get_leadership` and `check_log`.
 #[async_trait]
-pub trait ControlPlane: NetworkReader {
+pub trait ControlPlane: NetworkReader + ReviewPlane {
     /// Returns this controller's own knowledge, with no I/O.
     fn get_leadership(&self) -> Leadership;
 
@@ -120,8 +145,8 @@ pub trait ControlPlane: NetworkReader {
     /// Returns the stored assertions.
     async fn get_assertions(&self) -> ApiResult<AssertionsFile>;
 
-    /// Validates and replaces the stored assertions.
-    async fn set_assertions(&self, caller: Caller, assertions: AssertionsFile) -> ApiResult<()>;
+    /// Validates and replaces the stored assertions, except those that are attached to versions.
+    async fn set_assertions(&self, caller: Caller, assertions: AssertionsFile) -> ApiResult<PendingRequest>;
 
     /// Returns a temporary file with a backup that has every confirmed write.
     async fn create_backup(&self) -> ApiResult<std::fs::File>;
@@ -130,7 +155,7 @@ pub trait ControlPlane: NetworkReader {
     async fn list_tokens(&self) -> ApiResult<TokenList>;
 
     /// Stores a token. A name that exists with another hash is `BadInput`.
-    async fn create_token(&self, caller: Caller, request: TokenRequest) -> ApiResult<()>;
+    async fn create_token(&self, caller: Caller, request: TokenRequest) -> ApiResult<PendingRequest>;
 
     /// Removes a token. An unknown name is `BadInput`.
     async fn revoke_token(&self, caller: Caller, name: String) -> ApiResult<()>;

@@ -1,10 +1,11 @@
 //! Checks of requests that need no state of the cluster.
 
 use crate::{
-    ADMIN_TOKEN_NAME, ApiError, ApiResult, ErrorKind, Identity, Overrides, Right, RolloutRequest, TokenRequest,
+    ADMIN_TOKEN_NAME, ApiError, ApiResult, Base, ErrorKind, Identity, Overrides, Right, RolloutRequest, TokenRequest,
     VerifyRequest, WorkerAction, WorkerRequest,
 };
 use axum::http::uri::Authority;
+use metaroute_analysis::Assertions;
 use metaroute_network::list_content_lines;
 use metaroute_transport::Role;
 
@@ -79,6 +80,30 @@ pub(crate) fn is_undo(request: &RolloutRequest) -> bool {
         && base.network_checkout.is_none()
 }
 
+fn validate_rollback(version: Option<u64>, has_inventory: bool, has_policy: bool, has_network: bool) -> ApiResult<()> {
+    require!(!has_policy || version.is_none(), "policy and rollback_version exclude each other");
+    require!(
+        !has_inventory || (version.is_some() && !has_network),
+        "rollback_inventory needs rollback_version, and excludes network"
+    );
+    Ok(())
+}
+
+fn validate_description(message: &str, attached_assertions: &[String]) -> ApiResult<()> {
+    let attached_length = attached_assertions.iter().map(|text| text.len() + 1).sum();
+    for (name, length) in [("message", message.len()), ("attached_assertions", attached_length)] {
+        require!(length <= MAX_MESSAGE_BYTES, "{name} has {length} bytes; the limit is {MAX_MESSAGE_BYTES}");
+    }
+    for text in attached_assertions {
+        require!(
+            !text.contains(|character: char| character == '#' || character.is_control())
+                && Assertions::parse("attached assertion", text)?.len() == 1,
+            "attached assertion `{text}` must be one assertion, with no comment; an `allow` line cannot be attached"
+        );
+    }
+    Ok(())
+}
+
 /// A request body with checks beyond those of its deserialization.
 pub trait Validate {
     /// Fails with `BadInput`.
@@ -87,18 +112,41 @@ pub trait Validate {
 
 impl Validate for VerifyRequest {
     fn validate(&self) -> ApiResult<()> {
+        validate_rollback(
+            self.rollback_version,
+            self.rollback_inventory,
+            self.policy.is_some(),
+            self.network.is_some(),
+        )?;
+        validate_description(&self.message, &self.attached_assertions)?;
         self.assertions.as_deref().map_or(Ok(()), require_assertions)
     }
 }
 
 impl Validate for RolloutRequest {
     fn validate(&self) -> ApiResult<()> {
-        let source_count = usize::from(self.policy.is_some()) + usize::from(self.rollback_version.is_some());
-        require!(source_count < 2, "policy and rollback_version exclude each other");
-        require!(source_count == 1 || self.network.is_some(), "a rollout needs policy, rollback_version or network");
+        validate_rollback(
+            self.rollback_version,
+            self.rollback_inventory,
+            self.policy.is_some(),
+            self.network.is_some(),
+        )?;
+        let has_change = self.policy.is_some() || self.rollback_version.is_some() || self.network.is_some();
         require!(
-            !self.rollback_inventory || (self.rollback_version.is_some() && self.network.is_none()),
-            "rollback_inventory needs rollback_version, and excludes network"
+            has_change || self.verdict.is_some(),
+            "a rollout needs policy, rollback_version or network, or verdict"
+        );
+        let has_options = !self.overrides.is_empty() || !self.attached_assertions.is_empty();
+        require!(
+            self.verdict.is_none()
+                || !(has_change || has_options || self.base != Base::default() || !self.message.is_empty()),
+            "verdict deploys a change request as it was reviewed, and excludes files, a base, a message, overrides and \
+             attached_assertions"
+        );
+        require!(
+            !self.emergency || (is_undo(self) && !has_options),
+            "emergency needs a rollback_version that is not newer than its base, and excludes network, overrides and \
+             attached_assertions"
         );
         require!(
             self.expect_version.zip(self.base.base_version).is_none_or(|(expected, base)| expected == base),
@@ -116,8 +164,7 @@ impl Validate for RolloutRequest {
             listed_ids.chain(&self.base.submission_id).all(|id| id.len() <= MAX_REQUEST_ID_BYTES),
             "a submission_id exceeds {MAX_REQUEST_ID_BYTES} bytes"
         );
-        let length = self.message.len();
-        require!(length <= MAX_MESSAGE_BYTES, "message has {length} bytes; the limit is {MAX_MESSAGE_BYTES}");
+        validate_description(&self.message, &self.attached_assertions)?;
         validate_request_id(&self.request_id)
     }
 }

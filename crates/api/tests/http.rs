@@ -51,7 +51,7 @@ fn every_operation_needs_its_documented_right() {
     let cluster = MockCluster::start(false);
     let client = cluster.create_client(TIMEOUT);
     let rights = [Right::Read, Right::Verify, Right::Deploy, Right::Admin];
-    let tokens = rights.map(|right| (right, client.create_token(&format!("{right}-token"), right).unwrap()));
+    let tokens = rights.map(|right| (right, client.create_token(&format!("{right}-token"), right).unwrap().0));
     let description = fetch_json(&cluster, 1, "/v1/openapi.json");
     for (path, right) in
         [("/v1/verify", "verify"), ("/v1/rollouts", "deploy"), ("/v1/events", "deploy"), ("/v1/tokens", "admin")]
@@ -112,7 +112,7 @@ fn token_names_the_author_until_it_is_revoked() {
     let cluster = MockCluster::start(true);
     let admin = cluster.create_client(TIMEOUT);
     let client =
-        Client::new(&cluster.config, &admin.create_token("ada", Right::Deploy).unwrap(), None, TIMEOUT).unwrap();
+        Client::new(&cluster.config, &admin.create_token("ada", Right::Deploy).unwrap().0, None, TIMEOUT).unwrap();
     assert_eq!(client.roll_out(&create_rollout()).unwrap().reason.unwrap(), "ada");
     admin.revoke_token("ada").unwrap();
     // First at the cached leader, then in the search for one.
@@ -247,14 +247,14 @@ fn bad_requests_name_the_cause() {
 fn body_of_a_policy_of_128_mib_is_accepted_even_if_every_byte_is_escaped() {
     let cluster = MockCluster::start(false);
     let length = (128 << 20) * r"\n".len() + 10_000 * 256;
-    let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
+    let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap().0;
     assert_eq!(start_upload(&cluster, FIRST, &token, length).0, "100");
 }
 
 #[test]
 fn follower_refuses_a_large_body_before_it_is_sent() {
     let cluster = MockCluster::start(false);
-    let verify_token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
+    let verify_token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap().0;
     for (token, limit) in [(verify_token, 272 << 20), (cluster.read_admin_token(), 512 << 20)] {
         assert_eq!(start_upload(&cluster, SECOND, &token, limit + 1).0, "413");
     }
@@ -273,7 +273,7 @@ fn concurrent_uploads_are_limited_and_leave_room_for_small_requests() {
 #[test]
 fn uploads_of_a_weaker_token_do_not_use_the_budget_for_rollouts() {
     let cluster = MockCluster::start(false);
-    let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap();
+    let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap().0;
     let uploads = [(); 3].map(|()| start_upload(&cluster, FIRST, &token, 272 << 20));
     assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100", "429"]);
     let admin_uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &cluster.read_admin_token(), 512 << 20));
@@ -303,7 +303,7 @@ fn every_operation_refuses_an_unknown_query_parameter_and_field() {
 fn token_that_is_revoked_during_an_upload_is_refused() {
     let cluster = MockCluster::start(false);
     let (admin, body) = (cluster.create_client(TIMEOUT), r#"{"rollback_version": 1}"#);
-    let token = admin.create_token("ada", Right::Deploy).unwrap();
+    let token = admin.create_token("ada", Right::Deploy).unwrap().0;
     let headers = format!("Content-Length: {}\r\nExpect: 100-continue", body.len());
     let mut stream = send_head(&cluster, FIRST, &token, "/v1/rollouts", &headers);
     assert_eq!(read_status(&stream), "100");
@@ -335,7 +335,7 @@ fn chunked_body_is_charged_for_the_bytes_that_have_arrived() {
 fn early_error_reaches_a_client_that_sends_its_whole_body_first() {
     let cluster = MockCluster::start(false);
     let (token, body) =
-        (cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap(), vec![b' '; 32 << 20]);
+        (cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap().0, vec![b' '; 32 << 20]);
     for id in [FIRST, SECOND, SECOND, SECOND] {
         let mut stream = send_head(&cluster, id, &token, "/v1/rollouts", &format!("Content-Length: {}", body.len()));
         stream.write_all(&body).unwrap();

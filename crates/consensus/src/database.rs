@@ -20,7 +20,8 @@ use tokio::sync::{oneshot, watch};
 /// no data is converted. Version 7 added the checksums of rows, which the first start computes, and the cluster ID.
 /// It also has `chunk-patch/ID` records, and compresses JSON records of 8 KiB or more. Version 8 added the position of the
 /// last write, without which a restore assumes less. Version 9 added the host of each shard.
-const FORMAT_VERSION: u32 = 9;
+/// Version 10 added change requests and the approval rule.
+const FORMAT_VERSION: u32 = 10;
 const FIRST_VERSION_WITH_CHECKSUMS: u32 = 7;
 pub const FILE_NAME: &str = "controller.redb";
 pub(crate) const CLUSTER_ID_KEY: &str = "cluster_id";
@@ -264,7 +265,7 @@ mod tests {
             write_value(&transaction, FORMAT_VERSION_KEY, &(FORMAT_VERSION + 1)).unwrap();
             transaction.commit().unwrap();
         }
-        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 10, expected 1 to 9");
+        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 11, expected 1 to 10");
     }
 
     #[tokio::test]

@@ -2,6 +2,7 @@
 //!
 //! `stored_data/VERSION.tar.gz` holds `cluster.toml` and `nodes/`, without credentials. Before a release, write its
 //! archive with `cargo test -p metaroute --test stored_data -- --ignored`. Never replace the archive of a past release.
+//! `format-N.tar.gz` is that of a controller database format that no numbered release has.
 //!
 //! `stored_backups/VERSION.gz` is what `cluster backup` of that release wrote for the cluster of its archive.
 

@@ -11,8 +11,15 @@ const LIST_LIMIT: usize = 3;
 
 impl Verdict {
     /// Completes the verdict of a policy check with the gate's decision on `report`.
-    pub fn judge_report(self, report: DryRunReport, overrides: Overrides) -> Self {
-        let reason = report.find_refusal_reason();
+    pub fn judge_report(self, report: DryRunReport, mut overrides: Overrides) -> Self {
+        if self.authorization.as_ref().is_some_and(|authorization| authorization.is_emergency) {
+            // The cluster chose these overrides, so the verdict lists only those that were needed.
+            overrides.allow.retain(|allowance| report.findings.iter().any(|finding| finding.kind == allowance.kind));
+        }
+        let reason = match &self.authorization {
+            Some(authorization) => authorization.find_refusal_reason(&report, &overrides),
+            None => report.find_refusal_reason(),
+        };
         let state = if reason.is_some() { VerdictState::Refused } else { VerdictState::Passed };
         Self { state, reason, overrides, report, ..self }
     }

@@ -1,6 +1,7 @@
 //! The results that users read, and their text and Markdown forms. Every report serializes to both JSON and postcard.
 
 mod assertions;
+mod authorization;
 mod decision;
 mod diff;
 mod overrides;
@@ -13,6 +14,7 @@ mod traffic;
 mod verdict;
 
 pub use assertions::*;
+pub use authorization::*;
 pub use decision::*;
 pub use diff::*;
 use metaroute_engine::{Totals, Violation};

@@ -22,6 +22,7 @@ use utoipa::ToSchema;
     ToSchema,
     strum::Display,
     strum::EnumString,
+    strum::VariantArray,
     VariantNames,
 )]
 #[serde(rename_all = "kebab-case")]
@@ -73,7 +74,7 @@ impl FromStr for Allowance {
     fn from_str(text: &str) -> Result<Self, String> {
         let clauses = parse_clauses(text)?;
         let kind = clauses.name.parse().ok().filter(|_| clauses.arguments.is_empty()).ok_or_else(|| {
-            let kinds = FindingKind::VARIANTS.join(", ");
+            let kinds = <FindingKind as VariantNames>::VARIANTS.join(", ");
             format!("expected one of {kinds}, then optionally `from ROUTERS` and `to PREFIXES`; found `{text}`")
         })?;
         match (kind, clauses.routers, clauses.prefixes) {

@@ -1,6 +1,6 @@
 //! The answer to a proposed change.
 
-use crate::{DryRunReport, Overrides};
+use crate::{Authorization, DryRunReport, Overrides};
 use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_policy::{Location, Timings};
 use metaroute_prover::Witness;
@@ -70,6 +70,18 @@ pub struct Verdict {
     pub time: Option<String>,
     /// What the request told the gate to accept.
     pub overrides: Overrides,
+    /// The hash of the edit, its base, its overrides and `attached_assertions`, if a dry run was kept as a change request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edit_hash: Option<String>,
+    /// Present for the rollout of a change request, and for an emergency rollback.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub authorization: Option<Authorization>,
+    /// The assertions that are in force from this change until it is undone.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub attached_assertions: Vec<String>,
+    /// The versions that the change undoes, and whose attached assertions end with it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub detached_versions: Vec<u64>,
     /// The injected events in force.
     pub events: Vec<String>,
     /// Identifies the assertions that were stored at the time. Empty on files, and in verdicts of 0.6.0 and earlier.

@@ -53,7 +53,7 @@ impl AdminHistory {
             AdminAction::SetAssertions(text) => text,
             AdminAction::CreateToken(request) => &request.sha256,
             AdminAction::RevokeToken(name) => name,
-            AdminAction::ChangeWorker(_) | AdminAction::ConfirmToken(_) => return None,
+            _ => return None,
         };
         Some(self.counts.entry(effect.clone()).or_default())
     }
@@ -75,7 +75,8 @@ impl Cluster {
         if let Some(counts) = self.leader.admin_history.get_counts(&action) {
             counts.requested += 1;
         }
-        let write = Write::Administer { request_id: self.create_request_id(), action: action.clone() };
+        let write =
+            Write::Administer { request_id: self.create_request_id(), author: "admin".into(), action: action.clone() };
         let request = Request::Write(write.clone());
         self.start_client(
             move || request.clone(),

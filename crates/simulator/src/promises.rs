@@ -98,7 +98,7 @@ impl Cluster {
 
     pub(crate) fn start_injection(&mut self, reset: bool, events: Vec<Event>) {
         let (request_id, timeout) = (self.create_request_id(), 5.0.try_into().unwrap());
-        let request = InjectRequest { reset, events, wait: true, request_id, timeout };
+        let request = InjectRequest { reset, events, wait: true, request_id, timeout, author: "admin".to_owned() };
         self.leader.history.is_injecting = true;
         self.start_client(
             move || Request::Write(Write::Inject(request.clone())),

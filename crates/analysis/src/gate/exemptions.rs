@@ -98,7 +98,7 @@ impl<'a> Exemptions<'a> {
         }
         let items = self.list_items(kind).collect_vec();
         if items.is_empty() {
-            return self.count_refused(pairs, counter);
+            return self.record_pairs(pairs, false, counter);
         }
         let list_matching_items = |prefix: &IpNet| {
             items.iter().positions(|item| item.prefixes.as_ref().is_none_or(|list| list.contains(prefix))).collect_vec()
@@ -107,24 +107,26 @@ impl<'a> Exemptions<'a> {
             let is_allowed =
                 |violation: &Violation| indexes.iter().any(|&index| items[index].selects_router(violation.router));
             let (allowed, refused): (Vec<_>, Vec<_>) = pairs.violations.iter().copied().partition(is_allowed);
-            self.count_pairs(PairSet { prefixes: &prefixes, violations: &allowed, ..pairs }, &mut counter.allowed);
-            self.count_refused(PairSet { prefixes: &prefixes, violations: &refused, ..pairs }, counter);
+            self.record_pairs(PairSet { prefixes: &prefixes, violations: &allowed, ..pairs }, true, counter);
+            self.record_pairs(PairSet { prefixes: &prefixes, violations: &refused, ..pairs }, false, counter);
         }
     }
 
-    fn count_refused(&self, pairs: PairSet, counter: &mut FindingCounter) {
+    fn record_pairs(&self, pairs: PairSet, is_allowed: bool, counter: &mut FindingCounter) {
         if !pairs.violations.is_empty() && !pairs.prefixes.is_empty() {
-            self.count_pairs(pairs, &mut counter.refused);
-            counter.extent.add_prefixes(pairs.prefixes);
-            self.add_routers(pairs.violations.iter().map(|violation| violation.router), counter);
+            self.count_pairs(pairs, if is_allowed { &mut counter.allowed } else { &mut counter.refused });
+            counter.extents[usize::from(is_allowed)].add_prefixes(pairs.prefixes);
+            self.add_routers(pairs.violations.iter().map(|violation| violation.router), is_allowed, counter);
         }
     }
 
-    fn add_routers(&self, routers: impl Iterator<Item = RouterId>, counter: &mut FindingCounter) {
-        if counter.extent.can_select_routers() {
-            let unseen = routers.filter(|&router| !counter.seen_routers.contains(router.index())).collect_vec();
-            counter.extent.add_routers(unseen.iter().map(|&router| self.locate_router(router)));
-            counter.seen_routers.extend(unseen.into_iter().map(|router| router.index()));
+    fn add_routers(&self, routers: impl Iterator<Item = RouterId>, is_allowed: bool, counter: &mut FindingCounter) {
+        let index = usize::from(is_allowed);
+        let (extent, seen_routers) = (&mut counter.extents[index], &mut counter.seen_routers[index]);
+        if extent.can_select_routers() {
+            let unseen = routers.filter(|&router| !seen_routers.contains(router.index())).collect_vec();
+            extent.add_routers(unseen.iter().map(|&router| self.locate_router(router)));
+            seen_routers.extend(unseen.into_iter().map(|router| router.index()));
         }
     }
 
@@ -147,7 +149,7 @@ impl<'a> Exemptions<'a> {
                 let rank = (worst.value, prefixes[0], worst.router, lane);
                 example = Some(example.map_or(rank, |other| rank.min(other)));
                 counter.refused.count += (count * prefixes.len()) as u64;
-                counter.extent.add_prefixes(prefixes);
+                counter.extents[0].add_prefixes(prefixes);
                 refused_lanes |= 1 << lane;
             }
         }
@@ -157,7 +159,7 @@ impl<'a> Exemptions<'a> {
             counter.refused.add_routes(0, value, route, || list_paths(lane, router));
         }
         let refused = violations.routers.iter().filter(|&&(_, lanes)| lanes & refused_lanes != 0);
-        self.add_routers(refused.map(|&(router, _)| router), counter);
+        self.add_routers(refused.map(|&(router, _)| router), false, counter);
     }
 
     /// Counts all of `pairs`.

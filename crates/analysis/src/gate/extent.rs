@@ -4,6 +4,7 @@ use super::FindingKind;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
+use metaroute_report::FindingScope;
 use metaroute_selector::{PrefixItem, REGION_COLUMN, is_selectable};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
@@ -145,6 +146,20 @@ impl Extent {
         }
     }
 
+    pub(super) fn into_scope(self, subject: String, count: u64) -> FindingScope {
+        let prefixes = self.list_prefix_items();
+        FindingScope { subject, count, routers: self.names.0, regions: self.regions.0, prefixes }
+    }
+
+    fn list_prefix_items(&self) -> Vec<PrefixItem> {
+        let hulls = match &self.prefixes.0 {
+            Some(prefixes) => prefixes.iter().copied().map(Hull::new).collect_vec(),
+            None => self.hulls.iter().flat_map(|set| set.hulls.values().copied()).collect(),
+        };
+        let to_item = |Hull { prefix, min_length, max_length }| PrefixItem::Range { prefix, min_length, max_length };
+        hulls.into_iter().map(to_item).collect()
+    }
+
     pub(super) fn merge(&mut self, other: Self) {
         self.names.merge(other.names);
         self.regions.merge(other.regions);
@@ -161,19 +176,10 @@ pub(super) fn format_allowance<'a>(kind: FindingKind, extents: impl Iterator<Ite
         has_prefixes &= extent.prefixes != BoundedSet::default();
         union.merge(extent.clone());
     }
+    let prefixes = has_prefixes.then(|| format!("to {}", union.list_prefix_items().iter().join(",")));
     let columns = [("name", union.names.0), (REGION_COLUMN, union.regions.0)];
     let routers =
         columns.into_iter().find_map(|(column, values)| Some(format!("from {column}={}", values?.iter().join(","))));
-    let hulls =
-        union.prefixes.0.map_or(union.hulls.into_iter().flat_map(|set| set.hulls.into_values()).collect_vec(), |set| {
-            set.into_iter().map(Hull::new).collect()
-        });
-    let mut items = hulls.into_iter().map(|Hull { prefix, min_length, max_length }| PrefixItem::Range {
-        prefix,
-        min_length,
-        max_length,
-    });
-    let prefixes = has_prefixes.then(|| format!("to {}", items.join(",")));
     [Some(kind.to_string()), routers.filter(|_| has_routers), prefixes].into_iter().flatten().join(" ")
 }
 

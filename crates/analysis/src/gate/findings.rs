@@ -5,11 +5,13 @@ use super::{Extent, FindingKind, qualify_state};
 use crate::Finding;
 use crate::route_counter::RouteCounter;
 use itertools::Itertools;
+use metaroute_report::FindingScope;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
 /// What a finding is about, in the order in which a refusal lists them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
+#[strum(serialize_all = "kebab-case")]
 pub(crate) enum Subject {
     /// The assertion on this line.
     Assertion(u32),
@@ -61,18 +63,18 @@ impl StateFinding {
 pub(crate) struct FindingCounter {
     pub(crate) refused: RouteCounter,
     pub(crate) allowed: RouteCounter,
-    /// That of `refused`.
-    pub(super) extent: Box<Extent>,
-    /// Some routers that `extent` has, so that their cells are read once.
+    /// That of `refused`, then that of `allowed`.
+    pub(super) extents: Box<[Extent; 2]>,
+    /// Some routers that each of `extents` has, so that their cells are read once.
     #[serde(skip)]
-    pub(super) seen_routers: fixedbitset::FixedBitSet,
+    pub(super) seen_routers: [fixedbitset::FixedBitSet; 2],
 }
 
 impl FindingCounter {
     pub(crate) fn merge(&mut self, other: Self) {
         self.refused.merge(other.refused);
         self.allowed.merge(other.allowed);
-        self.extent.merge(*other.extent);
+        self.extents.iter_mut().zip(*other.extents).for_each(|(own, other)| own.merge(other));
     }
 
     /// Returns all pairs. The example is a refused one if there is one.
@@ -94,7 +96,7 @@ impl FindingCounter {
                     count,
                     summary: summarize_count(count),
                     detail,
-                    extent: Extent::clone(&self.extent),
+                    extent: self.extents[usize::from(is_allowed)].clone(),
                 })
             });
         findings.collect()
@@ -111,16 +113,30 @@ pub(crate) fn merge_findings(mut findings: Vec<(Option<u32>, StateFinding)>) -> 
     let extents = refused.map(|finding| (finding.subject.get_kind(), &finding.extent)).into_group_map();
     let allowances: foldhash::HashMap<_, _> =
         extents.into_iter().map(|(kind, extents)| (kind, format_allowance(kind, extents.into_iter()))).collect();
-    let worst = findings
-        .iter()
-        .dedup_by(|(_, left), (_, right)| (left.is_allowed, left.subject) == (right.is_allowed, right.subject));
-    let describe_finding = |(phase, finding): &(Option<u32>, StateFinding)| Finding {
-        kind: finding.subject.get_kind(),
-        is_allowed: finding.is_allowed,
-        phase: *phase,
-        count: finding.count,
-        description: format!("{}{}{}", finding.summary, qualify_state(*phase), finding.detail),
-        allowance: allowances.get(&finding.subject.get_kind()).filter(|_| !finding.is_allowed).cloned(),
+    let groups =
+        findings.chunk_by(|(_, left), (_, right)| (left.is_allowed, left.subject) == (right.is_allowed, right.subject));
+    let describe_finding = |group: &[(Option<u32>, StateFinding)]| {
+        let (phase, finding) = &group[0];
+        Finding {
+            kind: finding.subject.get_kind(),
+            is_allowed: finding.is_allowed,
+            phase: *phase,
+            count: finding.count,
+            description: format!("{}{}{}", finding.summary, qualify_state(*phase), finding.detail),
+            allowance: allowances.get(&finding.subject.get_kind()).filter(|_| !finding.is_allowed).cloned(),
+            scope: finding.is_allowed.then(|| compute_scope(group)),
+        }
     };
-    worst.map(describe_finding).collect()
+    groups.map(describe_finding).collect()
+}
+
+/// `group` has the findings of one subject, the largest first.
+fn compute_scope(group: &[(Option<u32>, StateFinding)]) -> FindingScope {
+    let (mut extent, StateFinding { subject, summary, count, .. }) = (Extent::default(), &group[0].1);
+    group.iter().for_each(|(_, finding)| extent.merge(finding.extent.clone()));
+    // The line of an assertion changes with the file, so its text identifies it.
+    extent.into_scope(
+        if matches!(subject, Subject::Assertion(_)) { summary.clone() } else { subject.to_string() },
+        *count,
+    )
 }

@@ -3,11 +3,12 @@
 mod command_timer;
 mod discovery;
 mod request_timer;
+mod requests;
 mod response;
 mod session;
 
 use crate::uploads::{Upload, load_policy_texts, shorten_request};
-use crate::{ApiError, ApiResult, ErrorKind, http};
+use crate::{ApiError, ApiResult, ErrorKind, PendingRequest, http};
 use bytes::Bytes;
 pub use command_timer::CommandTimer;
 use metaroute_analysis::{Explanation, SweepReport};
@@ -181,12 +182,12 @@ impl Client {
     }
 
     /// Replaces the stored assertions.
-    pub fn set_assertions(&self, assertions: &AssertionsFile) -> ApiResult<()> {
+    pub fn set_assertions(&self, assertions: &AssertionsFile) -> ApiResult<PendingRequest> {
         self.send_write(Method::PUT, "/v1/assertions", encode_body(assertions)?)
     }
 
     /// Removes the stored assertions.
-    pub fn clear_assertions(&self) -> ApiResult<()> {
+    pub fn clear_assertions(&self) -> ApiResult<PendingRequest> {
         self.send_write(Method::DELETE, "/v1/assertions", Bytes::new())
     }
 
@@ -209,10 +210,10 @@ impl Client {
     }
 
     /// Creates a token and returns its secret, which cannot be read again.
-    pub fn create_token(&self, name: &str, right: Right) -> ApiResult<String> {
+    pub fn create_token(&self, name: &str, right: Right) -> ApiResult<(String, PendingRequest)> {
         let token = metaroute_transport::generate_token();
         let request = TokenRequest { name: name.to_owned(), right, sha256: metaroute_transport::hash_token(&token) };
-        self.send_write(Method::POST, "/v1/tokens", encode_body(&request)?).map(|()| token)
+        self.send_write(Method::POST, "/v1/tokens", encode_body(&request)?).map(|pending| (token, pending))
     }
 
     /// Revokes the token `name`, if it exists.

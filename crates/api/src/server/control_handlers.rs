@@ -2,6 +2,7 @@
 
 use super::body::{Input, Operation, QueryInput, create_csv_response};
 use super::request_context::WriteQuery;
+use super::request_handlers::create_write_response;
 use super::response_limits::ResponseBudgets;
 use crate::regions::{RegionDetail, RegionQuery};
 use crate::uploads::{ChunkIndexes, Upload};
@@ -189,20 +190,21 @@ pub(super) async fn get_assertions(plane: Plane) -> ApiResult<Json<AssertionsFil
 
 /// Replace the stored assertions
 #[utoipa::path(put, path = "/v1/assertions", params(WriteQuery), request_body = AssertionsFile,
-    responses((status = OK)))]
+    responses((status = OK), (status = ACCEPTED, body = RequestStatus)))]
 pub(super) async fn set_assertions(
     plane: Plane,
     caller: Extension<Caller>,
     file: Input<AssertionsFile>,
-) -> ApiResult<Json<()>> {
+) -> ApiResult<Response> {
     crate::validation::require_assertions(&file.0.text)?;
-    plane.set_assertions(caller.0, file.0).await.map(Json)
+    plane.set_assertions(caller.0, file.0).await.map(create_write_response)
 }
 
 /// Remove the stored assertions
-#[utoipa::path(delete, path = "/v1/assertions", params(WriteQuery), responses((status = OK)))]
-pub(super) async fn clear_assertions(plane: Plane, caller: Extension<Caller>) -> ApiResult<Json<()>> {
-    plane.set_assertions(caller.0, AssertionsFile::default()).await.map(Json)
+#[utoipa::path(delete, path = "/v1/assertions", params(WriteQuery),
+    responses((status = OK), (status = ACCEPTED, body = RequestStatus)))]
+pub(super) async fn clear_assertions(plane: Plane, caller: Extension<Caller>) -> ApiResult<Response> {
+    plane.set_assertions(caller.0, AssertionsFile::default()).await.map(create_write_response)
 }
 
 /// A backup with every confirmed write, for `cluster restore`
@@ -220,14 +222,14 @@ pub(super) async fn list_tokens(plane: Plane) -> ApiResult<Json<TokenList>> {
 
 /// Register a token by its hash
 #[utoipa::path(post, path = "/v1/tokens", params(WriteQuery), request_body = TokenRequest,
-    responses((status = OK)))]
+    responses((status = OK), (status = ACCEPTED, body = RequestStatus)))]
 pub(super) async fn create_token(
     plane: Plane,
     caller: Extension<Caller>,
     Input(request): Input<TokenRequest>,
-) -> ApiResult<Json<()>> {
+) -> ApiResult<Response> {
     request.validate()?;
-    plane.create_token(caller.0, request).await.map(Json)
+    plane.create_token(caller.0, request).await.map(create_write_response)
 }
 
 /// Revoke a token

@@ -9,6 +9,7 @@ mod listener;
 mod metrics;
 mod read_handlers;
 mod request_context;
+mod request_handlers;
 mod response_limits;
 mod review_handlers;
 mod routes;

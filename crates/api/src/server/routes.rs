@@ -8,6 +8,7 @@ use super::{
     metrics::measure_request,
     read_handlers as read,
     request_context::{ComputationQueues, attach_context},
+    request_handlers as requests,
     response_limits::ResponseBudgets,
     review_handlers as review,
     unknown_input::refuse_unknown_input,
@@ -95,6 +96,10 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::get_regions))
         .routes(routes!(control::get_region))
         .routes(routes!(control::list_link_loads))
+        .routes(routes!(requests::list_requests))
+        .routes(routes!(requests::get_request))
+        .routes(routes!(requests::get_request_files))
+        .routes(routes!(requests::list_actions))
         .routes(routes!(review::list_versions))
         .routes(routes!(review::list_refusals))
         .routes(routes!(review::diff_sources))
@@ -103,6 +108,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::verify_policy))
         .routes(routes!(control::list_network_chunks))
         .routes(routes!(control::stream_diff))
+        .routes(routes!(requests::review_request))
         .routes(routes!(review::merge_edit))
         .routes(routes!(control::sweep_failures));
     let deploy_routes = OpenApiRouter::new()
@@ -112,6 +118,8 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
     let admin_routes = OpenApiRouter::new()
         .routes(routes!(control::change_worker))
         .routes(routes!(control::set_assertions, control::clear_assertions))
+        .routes(routes!(requests::detach_assertions))
+        .routes(routes!(requests::set_approval_rule))
         .routes(routes!(control::create_backup))
         .routes(routes!(control::list_tokens, control::create_token))
         .routes(routes!(control::confirm_token))

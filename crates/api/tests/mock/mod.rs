@@ -212,9 +212,9 @@ impl ControlPlane for MockController {
         tempfile::tempfile().map_err(ApiError::internal)
     }
 
-    async fn create_token(&self, _: Caller, request: TokenRequest) -> ApiResult<()> {
+    async fn create_token(&self, _: Caller, request: TokenRequest) -> ApiResult<PendingRequest> {
         self.lock_state().tokens.push(request);
-        Ok(())
+        Ok(None)
     }
 
     async fn confirm_token(&self, _: Caller, name: String) -> ApiResult<()> {
@@ -271,7 +271,7 @@ impl ControlPlane for MockController {
         Ok(AssertionsFile::default())
     }
 
-    async fn set_assertions(&self, _: Caller, _: AssertionsFile) -> ApiResult<()> {
+    async fn set_assertions(&self, _: Caller, _: AssertionsFile) -> ApiResult<PendingRequest> {
         refuse_operation()
     }
 
@@ -292,6 +292,37 @@ impl ControlPlane for MockController {
     }
 
     async fn list_convergence_samples(&self) -> ApiResult<Vec<ConvergenceSample>> {
+        refuse_operation()
+    }
+}
+
+#[async_trait]
+impl ReviewPlane for MockController {
+    async fn list_requests(&self, _: RequestQuery) -> ApiResult<RequestList> {
+        refuse_operation()
+    }
+
+    async fn get_request(&self, _: String) -> ApiResult<RequestStatus> {
+        refuse_operation()
+    }
+
+    async fn get_request_files(&self, _: String) -> ApiResult<RequestFiles> {
+        refuse_operation()
+    }
+
+    async fn review_request(&self, _: Caller, _: String, _: ReviewAction) -> ApiResult<RequestStatus> {
+        refuse_operation()
+    }
+
+    async fn set_approval_rule(&self, _: Caller, _: ApprovalRule) -> ApiResult<PendingRequest> {
+        refuse_operation()
+    }
+
+    async fn detach_assertions(&self, _: Caller, _: u64) -> ApiResult<PendingRequest> {
+        refuse_operation()
+    }
+
+    async fn list_actions(&self, _: ActionQuery) -> ApiResult<Vec<ActionRecord>> {
         refuse_operation()
     }
 }

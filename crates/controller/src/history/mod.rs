@@ -2,12 +2,14 @@
 
 mod change_index;
 mod content;
+mod kept_edit;
 mod records;
 
 use std::sync::{Arc, LazyLock};
 
 pub use change_index::ChangeIndex;
 pub(crate) use change_index::LastChanges;
+pub(crate) use kept_edit::KeptEdit;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, Bytes, SharedValue, VersionRecord};
 use quick_cache::sync::Cache;

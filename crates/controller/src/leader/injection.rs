@@ -8,6 +8,7 @@ use metaroute_network::{Event, Network};
 use metaroute_protocol::{Blob, InjectReport, InjectRequest};
 
 use super::acknowledgments::{check_connections, check_health};
+use super::action_records::plan_record;
 use super::event_validation::{check_model, compile_policies, has_attributes};
 use super::writes::WriteAction;
 use super::{Leader, Response};
@@ -27,6 +28,8 @@ pub(super) struct InjectionBatch {
     has_reset: bool,
     events: Vec<Event>,
     requests: Vec<(String, Fingerprint)>,
+    /// Their entries in the history.
+    records: Vec<Change>,
 }
 
 impl Leader {
@@ -87,6 +90,9 @@ impl Leader {
         }
         batch.network = Some(network);
         batch.events.extend_from_slice(&request.events);
+        if request.reset || !request.events.is_empty() {
+            batch.records.push(plan_record(&self.describe_injection(request), batch.records.len()));
+        }
         batch.requests.push((request.request_id.clone(), fingerprint.clone()));
         Ok(())
     }
@@ -101,7 +107,10 @@ impl Leader {
         Ok(())
     }
 
-    pub(super) fn append_batch(&mut self, InjectionBatch { network, has_reset, events, requests }: InjectionBatch) {
+    pub(super) fn append_batch(
+        &mut self,
+        InjectionBatch { network, has_reset, events, requests, records }: InjectionBatch,
+    ) {
         let Some((network, intent)) = network.zip(self.intent.as_ref()) else { return };
         let mut event_batches = if has_reset { Vec::new() } else { intent.reference.event_batches.clone() };
         let blob = if event_batches.len() < MAX_BATCH_COUNT {
@@ -117,7 +126,7 @@ impl Leader {
                 Change::RecordRequest(fingerprint),
             ]
         });
-        self.append_changes([Change::InsertBlob(blob)].into_iter().chain(changes).collect());
+        self.append_changes([Change::InsertBlob(blob)].into_iter().chain(changes).chain(records).collect());
     }
 
     fn report_injection(&self, waits: bool, epoch: u64, has_expired: bool) -> WriteAction {

@@ -6,10 +6,12 @@ use std::time::Duration;
 use metaroute_analysis::JobOutput;
 use metaroute_api::ApiResult;
 use metaroute_protocol::{
-    Bytes, ControllerMessage, ConvergenceSample, InjectReport, InjectRequest, LogPosition, NetworkCache,
-    ProgressUpdate, Query, ReadError, Status, Timestamp, TokenRequest, Verdict, WorkerId, WorkerMessage, WorkerRequest,
+    ApprovalRule, Bytes, ControllerMessage, ConvergenceSample, InjectReport, InjectRequest, LogPosition, NetworkCache,
+    ProgressUpdate, Query, ReadError, ReviewAction, Status, Timestamp, TokenRequest, Verdict, WorkerId, WorkerMessage,
+    WorkerRequest,
 };
 use metaroute_transport::ClusterConfig;
+use serde::{Deserialize, Serialize};
 
 use super::{Intent, JobPlan, MergeTask, MergedOutput, ResolveTask, Resolved, RunningState, Submission};
 use crate::history::ChangeIndex;
@@ -135,11 +137,11 @@ pub enum Write {
     /// Answered by `Injection`.
     Inject(InjectRequest),
     /// Answered by `Done`.
-    Administer { request_id: String, action: AdminAction },
+    Administer { request_id: String, author: String, action: AdminAction },
 }
 
-/// A change of the workers, tokens or assertions.
-#[derive(Clone, Debug)]
+/// A change of the workers, tokens, assertions or approvals. A change request stores it in JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AdminAction {
     ChangeWorker(WorkerRequest),
     CreateToken(TokenRequest),
@@ -148,6 +150,13 @@ pub enum AdminAction {
     ConfirmToken(String),
     /// The caller has validated the text with [`Intent::validate_assertions`].
     SetAssertions(String),
+    /// Removes the assertions that are attached to this version.
+    DetachAssertions(u64),
+    SetApprovalRule(ApprovalRule),
+    ReviewRequest {
+        id: String,
+        action: ReviewAction,
+    },
 }
 
 /// The result of a [`Request`].

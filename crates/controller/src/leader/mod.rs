@@ -4,6 +4,9 @@
 //! So every decision is atomic with the state that justified it, even across a change of leader.
 
 mod acknowledgments;
+mod action_records;
+mod approvals;
+mod change_assertions;
 mod convergence;
 mod directives;
 mod event_validation;
@@ -20,12 +23,14 @@ mod scheduler;
 mod status;
 mod submission;
 mod tokens;
+mod undo;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use approvals::derive_request_id;
 pub use intent::{Intent, JobPlan};
 pub use interface::*;
 use metaroute_analysis::JobOutput;
@@ -225,8 +230,13 @@ impl Leader {
     }
 
     fn handle_state(&mut self, position: LogPosition, state: Arc<State>) {
+        let is_newer = position > self.position;
         self.position = self.position.max(position);
         if state.revision <= self.state.revision {
+            // A dry run has added its change request.
+            if is_newer && state.revision == self.state.revision {
+                self.state = state;
+            }
             return;
         }
         if self.intent.as_ref().is_none_or(|intent| !intent.is_current(&state)) {

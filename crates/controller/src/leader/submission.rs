@@ -8,7 +8,9 @@ use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::syntax::{TokenKind, list_tokens};
 use metaroute_policy::{SourceText, Sources};
-use metaroute_protocol::{Blob, BlobId, BlobPatch, MAX_DIRECT_LENGTH, RolloutRequest, Verdict, VerdictState};
+use metaroute_protocol::{
+    Authorization, Blob, BlobId, BlobPatch, MAX_DIRECT_LENGTH, RolloutRequest, Verdict, VerdictState,
+};
 
 use super::writes::WriteAction;
 use super::{Leader, Response};
@@ -26,6 +28,8 @@ pub struct Submission {
     pub author: String,
     /// Whether the author's token has the right `admin`. Initially false.
     pub is_admin: bool,
+    /// For a change request or an emergency. Initially `None`.
+    pub authorization: Option<Authorization>,
     /// Its `policy` and `network` are `None`.
     pub request: RolloutRequest,
     policy: Option<Blob>,
@@ -62,6 +66,7 @@ impl Submission {
         Ok(Self {
             author,
             is_admin: false,
+            authorization: None,
             request,
             policy,
             patch,
@@ -75,8 +80,17 @@ impl Submission {
 
     /// Identifies what determines the outcome. It omits the checkouts, which a client rewrites before it retries.
     pub(super) fn compute_request_hash(&self) -> BlobId {
-        let RolloutRequest { base, expect_version, overrides, .. } = &self.request;
-        Blob::encode(&(self.content_id, base.base_version, expect_version, overrides)).id()
+        let RolloutRequest { base, expect_version, overrides, attached_assertions, verdict, emergency, .. } =
+            &self.request;
+        let change = (self.content_id, base.base_version, expect_version);
+        // The cluster completes a change request and an emergency rollback, but not their retries.
+        let content = match verdict {
+            Some(id) => Blob::encode(&("verdict", id, expect_version)),
+            None if *emergency => Blob::encode(&(change, "emergency")),
+            None if attached_assertions.is_empty() => Blob::encode(&(change, overrides)),
+            None => Blob::encode(&(change, overrides, attached_assertions)),
+        };
+        content.id()
     }
 
     /// Returns the fingerprint of database formats 1 to 4. It hashes every file whole.
@@ -86,10 +100,12 @@ impl Submission {
         Ok(if self.request.rollback_inventory { Blob::encode(&(content, true)) } else { Blob::encode(&content) }.id())
     }
 
-    /// Whether it may share a log entry with other submissions.
+    /// Whether it may share a log entry with other submissions. Two rollouts of one change request must not.
     pub(super) fn is_small(&self) -> bool {
         let logged = self.patch.as_ref().map(|patch| &patch.blob).or(self.policy.as_ref());
-        self.inventory.is_none() && logged.is_none_or(|blob| blob.id().length <= MAX_DIRECT_LENGTH)
+        self.inventory.is_none()
+            && self.request.verdict.is_none()
+            && logged.is_none_or(|blob| blob.id().length <= MAX_DIRECT_LENGTH)
     }
 
     /// Identifies the submitted `Sources`.
@@ -163,7 +179,11 @@ impl Leader {
     fn create_rollout(&self, submission: &Submission) -> ApiResult<Vec<Change>> {
         let Submission { author, request, policy, inventory, .. } = submission;
         let (check, patch) = (self.find_check(submission)?, submission.patch.as_ref());
-        let rollout = Rollout {
+        let requires_exact_rollback = match &submission.authorization {
+            Some(authorization) => authorization.covered_findings.is_none(),
+            None => request.overrides.allows_assertions() && !submission.is_admin,
+        };
+        let mut rollout = Rollout {
             request_id: request.request_id.clone(),
             author: author.clone(),
             message: request.message.clone(),
@@ -176,7 +196,9 @@ impl Leader {
             inventory: inventory.as_ref().map(Blob::id),
             rollback_version: request.rollback_version,
             rollback_inventory: request.rollback_inventory,
-            requires_exact_rollback: request.overrides.allows_assertions() && !submission.is_admin,
+            requires_exact_rollback,
+            authorization: submission.authorization.clone(),
+            attached_assertions: request.attached_assertions.clone(),
             expected_version: request.expect_version,
             base: request.base.clone(),
             overrides: request.overrides.clone(),
@@ -185,7 +207,7 @@ impl Leader {
         };
         let newest = self.state.get_committed_version();
         // A rollout must not wait for a later expected version, which its author cannot have seen.
-        let verdict = match rollout.check_version(newest) {
+        let verdict = match rollout.check_version(newest).and_then(|()| self.state.authorize_rollout(&mut rollout)) {
             _ if check.state == VerdictState::Rejected => check,
             Err(reason) => Verdict { reason: Some(reason), ..rollout.create_verdict() },
             Ok(()) => {

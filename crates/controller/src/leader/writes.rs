@@ -12,6 +12,7 @@ use super::submission::SubmissionBatch;
 use super::{AdminAction, Leader, RequestId, Response, Write};
 use crate::state::{
     Change, Fingerprint, format_action_key, format_fingerprint_key, format_injection_key, format_rollout_key,
+    list_attached_versions,
 };
 
 /// What a write needs next.
@@ -43,7 +44,9 @@ impl PendingWrite {
             Write::Inject(request) => {
                 (format_injection_key(&request.request_id), Blob::encode(&(request.reset, &request.events)).id())
             }
-            Write::Administer { request_id, action } => (format_action_key(request_id), action.compute_content_id()),
+            Write::Administer { request_id, action, .. } => {
+                (format_action_key(request_id), action.compute_content_id())
+            }
         };
         let fingerprint = Fingerprint { key: format_fingerprint_key(&key), hash: encode_value(&content_id) };
         Self { id, write, start_time, fingerprint }
@@ -51,13 +54,16 @@ impl PendingWrite {
 }
 
 impl AdminAction {
-    fn compute_content_id(&self) -> BlobId {
+    pub(super) fn compute_content_id(&self) -> BlobId {
         let content = match self {
             Self::ChangeWorker(request) => Blob::encode(&("worker", request.id, &request.action)),
             Self::CreateToken(request) => Blob::encode(&("create-token", request)),
             Self::RevokeToken(name) => Blob::encode(&("revoke-token", name)),
             Self::ConfirmToken(name) => Blob::encode(&("confirm-token", name)),
             Self::SetAssertions(text) => Blob::encode(&("assertions", text)),
+            Self::DetachAssertions(version) => Blob::encode(&("detach-assertions", version)),
+            Self::SetApprovalRule(rule) => Blob::encode(&("approval-rule", rule)),
+            Self::ReviewRequest { id, action } => Blob::encode(&("review", id, action)),
         };
         content.id()
     }
@@ -131,15 +137,17 @@ impl Leader {
             }
             Write::Inject(request) => self.plan_injection((request, &pending.fingerprint), elapsed, batch),
             Write::Administer { .. } if is_recorded => Ok(WriteAction::DONE),
-            Write::Administer { action, .. } => match self.plan_action(action, elapsed)? {
-                // An action that changes nothing now is recorded too, because its retry might.
-                WriteAction::Respond(_) => Ok(WriteAction::Append(Vec::new())),
-                step => Ok(step),
-            },
+            Write::Administer { request_id, author, action } => {
+                match self.plan_administration((request_id, author), action, elapsed)? {
+                    // An action that changes nothing now is recorded too, because its retry might.
+                    WriteAction::Respond(_) => Ok(WriteAction::Append(Vec::new())),
+                    step => Ok(step),
+                }
+            }
         }
     }
 
-    fn plan_action(&self, action: &AdminAction, elapsed: Duration) -> ApiResult<WriteAction> {
+    pub(super) fn plan_action(&self, author: &str, action: &AdminAction, elapsed: Duration) -> ApiResult<WriteAction> {
         match action {
             AdminAction::ChangeWorker(request) => {
                 self.plan_worker_change(request, elapsed >= request.timeout.to_duration())
@@ -147,7 +155,17 @@ impl Leader {
             AdminAction::CreateToken(request) => self.plan_token_creation(request),
             AdminAction::RevokeToken(name) => self.plan_token_revocation(name),
             AdminAction::ConfirmToken(name) => self.plan_token_confirmation(name),
-            AdminAction::SetAssertions(text) => Ok(WriteAction::Append(vec![Change::SetAssertions(text.clone())])),
+            AdminAction::DetachAssertions(version)
+                if !list_attached_versions(&self.state.assertions).contains(version) =>
+            {
+                Err(ApiError::bad_input(format!("no assertion is attached to version {version}")))
+            }
+            AdminAction::SetAssertions(_) | AdminAction::DetachAssertions(_) => {
+                let text = action.compute_assertions(&self.state.assertions);
+                Ok(WriteAction::Append(Vec::from_iter(text.map(Change::SetAssertions))))
+            }
+            AdminAction::SetApprovalRule(rule) => self.plan_approval_rule(*rule),
+            AdminAction::ReviewRequest { id, action } => self.plan_review(author, id, action),
         }
     }
 }
@@ -183,7 +201,11 @@ mod tests {
     fn action_succeeds_if_its_entry_is_applied_while_it_is_planned_again() {
         let directory = tempfile::tempdir().unwrap();
         let config = metaroute_transport::create_local_cluster(directory.path(), 1, Default::default()).unwrap().into();
-        let write = Write::Administer { request_id: "id".into(), action: AdminAction::ConfirmToken("ada".into()) };
+        let write = Write::Administer {
+            request_id: "id".into(),
+            author: "admin".into(),
+            action: AdminAction::ConfirmToken("ada".into()),
+        };
         let pending = PendingWrite::new(1, write, Duration::ZERO);
         let environment =
             Arc::new(RacingArchive { fingerprint: pending.fingerprint.clone(), is_applied: false.into() });

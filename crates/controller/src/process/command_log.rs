@@ -31,7 +31,10 @@ pub(super) fn log_command(command: &Command) {
             Change::RevokeToken { name } => info!(name, "revoking a token"),
             Change::SkipVersions { last_version } => info!(last_version, "reserving the numbers of lost versions"),
             Change::SetAssertions(_) => info!("replacing the assertions"),
+            Change::SetApprovalRule(rule) => info!(%rule, "setting the approval rule"),
             Change::ArchiveVerdict { .. }
+            | Change::AddRequest { .. }
+            | Change::ReplaceRequest(_)
             | Change::ArchiveRecord { .. }
             | Change::ReserveVersions(_)
             | Change::InsertBlob(_)

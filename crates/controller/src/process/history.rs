@@ -1,6 +1,6 @@
 //! Reads of the archive: verdicts and committed versions.
 
-use super::Controller;
+use super::{Controller, requests::RequestedEdit};
 use crate::history::{HistoryReader, StoredVersion, decode_blob};
 use crate::resolution::{Part, ResolvedBase, find_pending_request};
 use crate::state::{
@@ -67,6 +67,20 @@ impl Controller {
     pub(super) fn read_version_files(self: &Arc<Self>, request: &PullRequest) -> ApiResult<VersionFiles> {
         let history = HistoryReader { environment: self, state: &self.get_state() };
         let newest = history.state.get_committed_version();
+        if let Some(id) = &request.verdict {
+            if request.version.is_some() || request.policy_checkout.is_some() || request.network_checkout.is_some() {
+                return Err(ApiError::bad_input("verdict excludes version and the checkouts"));
+            }
+            let RequestedEdit { verdict, policy, network } = self.read_requested_edit(id)?;
+            let base =
+                self.read_version_files(&PullRequest { version: Some(verdict.base_version), ..Default::default() })?;
+            return Ok(VersionFiles {
+                policy: policy.unwrap_or(base.policy),
+                network: network.map(|network| network.to_files()).or(base.network.clone()),
+                base_network: base.network,
+                ..base
+            });
+        }
         let version = request.version.unwrap_or(newest);
         let (policy_checkout, network_checkout) = (request.policy_checkout.as_ref(), request.network_checkout.as_ref());
         let network = Network::read_blob(history, version)?.as_ref().map(decode_blob::<Network>).transpose()?;

@@ -3,8 +3,8 @@
 use super::Controller;
 use crate::{
     history::HistoryReader,
-    leader::{AdminAction, Request, Response, Submission, Write},
-    state::{RESTORED_TOKENS_KEY, State, Tokens, format_action_key, format_fingerprint_key},
+    leader::{AdminAction, Request, Response, Submission, Write, derive_request_id},
+    state::{RESTORED_TOKENS_KEY, State, Tokens, format_action_key, format_fingerprint_key, format_rollout_key},
 };
 use itertools::Itertools;
 use metaroute_analysis::{Explanation, JobReport, LinkLoad, SweepReport, Task};
@@ -68,20 +68,56 @@ impl Service {
         }
     }
 
-    async fn apply_action(&self, caller: &Caller, action: AdminAction) -> ApiResult<()> {
+    pub(super) async fn apply_action(&self, caller: &Caller, action: AdminAction) -> ApiResult<PendingRequest> {
         let request_id = caller.request_id.clone().unwrap_or_else(generate_request_id);
-        self.write_state(caller, Write::Administer { request_id, action }).await.map(drop)
+        let id = derive_request_id(&request_id);
+        self.write_state(caller, Write::Administer { request_id, author: caller.name.clone(), action }).await?;
+        let state = self.0.get_state();
+        let request = state.review.find_request(&id).filter(|request| request.state != RequestState::Applied);
+        Ok(request.map(|request| state.describe_request(request)))
+    }
+
+    /// Completes a rollout that names a change request or an emergency, and returns its author. A retry gets the outcome of
+    /// the first attempt, and needs neither.
+    async fn authorize_rollout(
+        &self,
+        caller: &Caller,
+        request: &mut RolloutRequest,
+    ) -> ApiResult<(String, Option<Authorization>)> {
+        let mut author = caller.name.clone();
+        if request.verdict.is_none() && !request.emergency {
+            return Ok((author, None));
+        }
+        self.0.consensus.confirm_leadership().await?;
+        let authorization = match (request.verdict.clone(), request.rollback_version) {
+            _ if self.is_recorded(&format_rollout_key(&request.request_id))? => None,
+            (Some(id), _) => {
+                let (controller, caller, mut completed) = (self.0.clone(), caller.clone(), request.clone());
+                let load = move || Ok((controller.load_change_request(&caller, &id, &mut completed)?, completed));
+                let authorization;
+                ((author, authorization), *request) = run_computation(load).await?;
+                Some(authorization)
+            }
+            (None, target) => {
+                let (deadline, target) = (start_deadline(request.timeout), target.unwrap_or_default());
+                Some(deadline.limit_job(self.0.authorize_emergency(caller, target, request)).await?)
+            }
+        };
+        Ok((author, authorization))
+    }
+
+    /// Whether the write that `key` identifies was applied.
+    fn is_recorded(&self, key: &str) -> ApiResult<bool> {
+        Ok(self.0.consensus.read_record(&format_fingerprint_key(key)).map_err(ApiError::unavailable)?.is_some())
     }
 
     /// Whether an action with the request ID of `caller` was applied. Its retry must not be validated again.
     fn is_applied(&self, caller: &Caller) -> ApiResult<bool> {
-        let Some(request_id) = &caller.request_id else { return Ok(false) };
-        let key = format_fingerprint_key(&format_action_key(request_id));
-        Ok(self.0.consensus.read_record(&key).map_err(ApiError::unavailable)?.is_some())
+        caller.request_id.as_ref().map_or(Ok(false), |request_id| self.is_recorded(&format_action_key(request_id)))
     }
 
     /// Returns a state that includes every change confirmed to any client.
-    async fn read_state(&self) -> ApiResult<Arc<State>> {
+    pub(super) async fn read_state(&self) -> ApiResult<Arc<State>> {
         self.0.consensus.confirm_leadership().await.map(|_| self.0.get_state())
     }
 }
@@ -164,11 +200,12 @@ impl ControlPlane for Service {
         Deadline::start(Some(timeout)).limit_job(verdict).await
     }
 
-    async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
-        let (author, committed) = (caller.name.clone(), self.0.get_state().get_committed_policy());
+    async fn roll_out(&self, caller: Caller, mut request: RolloutRequest) -> ApiResult<Verdict> {
         let start = Instant::now();
+        let (author, authorization) = self.authorize_rollout(&caller, &mut request).await?;
+        let committed = self.0.get_state().get_committed_policy();
         let mut submission = run_computation(|| Submission::prepare(author, request, committed)).await?;
-        submission.is_admin = caller.is_admin;
+        (submission.is_admin, submission.authorization) = (caller.is_admin, authorization);
         submission.request.timeout = submission.request.timeout.subtract(start.elapsed());
         let write = Write::RollOut(submission.into());
         expect_variant!(Response::Verdict, self.write_state(&caller, write).await?)
@@ -187,12 +224,13 @@ impl ControlPlane for Service {
     }
 
     async fn inject_events(&self, caller: Caller, request: InjectRequest) -> ApiResult<InjectReport> {
+        let request = InjectRequest { author: caller.name.clone(), ..request };
         expect_variant!(Response::Injection, self.write_state(&caller, Write::Inject(request)).await?)
     }
 
     async fn change_worker(&self, caller: Caller, request: WorkerRequest) -> ApiResult<()> {
         let request = if self.is_applied(&caller)? { request } else { self.0.check_worker_address(request).await? };
-        self.apply_action(&caller, AdminAction::ChangeWorker(request)).await
+        self.apply_action(&caller, AdminAction::ChangeWorker(request)).await.map(drop)
     }
 
     async fn explain_route(&self, caller: Caller, request: ExplainRequest) -> ApiResult<Explanation> {
@@ -240,7 +278,11 @@ impl ControlPlane for Service {
         Ok(AssertionsFile { text: self.read_state().await?.assertions.clone() })
     }
 
-    async fn set_assertions(&self, caller: Caller, AssertionsFile { text }: AssertionsFile) -> ApiResult<()> {
+    async fn set_assertions(
+        &self,
+        caller: Caller,
+        AssertionsFile { text }: AssertionsFile,
+    ) -> ApiResult<PendingRequest> {
         if !self.is_applied(&caller)? {
             let (intent, text) =
                 (limit_attempt(self.get_attempt_timeout(), self.0.fetch_snapshot()).await?.intent, text.clone());
@@ -264,16 +306,16 @@ impl ControlPlane for Service {
         .await
     }
 
-    async fn create_token(&self, caller: Caller, request: TokenRequest) -> ApiResult<()> {
+    async fn create_token(&self, caller: Caller, request: TokenRequest) -> ApiResult<PendingRequest> {
         self.apply_action(&caller, AdminAction::CreateToken(request)).await
     }
 
     async fn revoke_token(&self, caller: Caller, name: String) -> ApiResult<()> {
-        self.apply_action(&caller, AdminAction::RevokeToken(name)).await
+        self.apply_action(&caller, AdminAction::RevokeToken(name)).await.map(drop)
     }
 
     async fn confirm_token(&self, caller: Caller, name: String) -> ApiResult<()> {
-        self.apply_action(&caller, AdminAction::ConfirmToken(name)).await
+        self.apply_action(&caller, AdminAction::ConfirmToken(name)).await.map(drop)
     }
 
     async fn get_network(&self) -> ApiResult<Network> {

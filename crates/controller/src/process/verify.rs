@@ -1,7 +1,11 @@
 //! `verify`: a dry run, and the log entry that archives its verdict.
 
 use super::snapshot::{MergeCheck, ResolvedEdit, Snapshot};
-use super::{Controller, metrics::record_timings};
+use super::{
+    Controller,
+    metrics::record_timings,
+    requests::{EncodedEdit, JudgedEdit},
+};
 use crate::leader::{Intent, JobPlan};
 use crate::resolution::Edit;
 use crate::state::{Change, Command, compress_verdict};
@@ -17,20 +21,19 @@ impl Controller {
     pub(super) async fn verify_policy(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
         request.validate()?;
         let (request_id, has_timings) = (generate_request_id(), request.timings);
-        let (author, time) = (caller.name.clone(), Some(Timestamp::now().to_string()));
-        let mut verdict = Verdict {
-            request_id: Some(request_id.clone()),
-            author,
-            time,
-            ..self.compute_verdict(caller, request).await?
-        };
+        let (author, message, time) = (caller.name.clone(), request.message.clone(), Timestamp::now());
+        let (verdict, edit) = self.compute_verdict(caller, request).await?;
+        let mut verdict =
+            Verdict { request_id: Some(request_id.clone()), author, message, time: Some(time.to_string()), ..verdict };
+        let change_request = edit.and_then(|edit| edit.plan_request(&mut verdict, time));
         let (start, mut timings) = (Instant::now(), std::mem::take(&mut verdict.timings));
         let slice_timings = verdict.slice_timings.take();
         // Not `run_computation`: `Busy` would discard a finished dry run.
         let compression = tokio::task::spawn_blocking(|| (compress_verdict(&verdict), verdict));
         let (record, verdict) = compression.await.map_err(ApiError::internal)?;
         // This bypasses the leader's single outstanding command, so concurrent verdicts share a disk write.
-        let changes = vec![Change::ArchiveVerdict { request_id, verdict: record }];
+        let changes =
+            [Change::ArchiveVerdict { request_id, verdict: record }].into_iter().chain(change_request).collect();
         self.consensus.append_command(self.consensus.get_leadership().term, &Command { revision: 0, changes }).await?;
         self.confirm_durability().await?;
         timings.add_stages("leader: store the verdict", start, &Timings::default());
@@ -38,13 +41,32 @@ impl Controller {
         Ok(if has_timings { Verdict { timings, slice_timings, ..verdict } } else { verdict })
     }
 
-    async fn compute_verdict(self: &Arc<Self>, caller: &Caller, request: VerifyRequest) -> ApiResult<Verdict> {
+    async fn compute_verdict(
+        self: &Arc<Self>,
+        caller: &Caller,
+        request: VerifyRequest,
+    ) -> ApiResult<(Verdict, Option<EncodedEdit>)> {
         let (start, mut timings) = (Instant::now(), Timings::default());
         let (snapshot, author) = (self.fetch_snapshot().await?, caller.name.clone());
         let plan = move || time_stage("leader: plan the job", || plan_verdict(&snapshot, author, request));
         let (planned, inner) = run_computation(|| Ok(Timings::record(plan))).await?;
         timings.add_stages("leader: queue", start, &inner);
-        let PlannedVerdict { step, merge_check, _pin } = planned?;
+        let PlannedVerdict { step, merge_check, edit, _pin } = planned?;
+        // The edit is encoded while the workers run.
+        let edit = tokio::task::spawn_blocking(|| edit?.encode());
+        let verdict = self.finish_verdict(caller, step, merge_check, timings).await?;
+        let has_dry_run = !verdict.report.phases.is_empty();
+        Ok((verdict, edit.await.map_err(ApiError::internal)?.filter(|_| has_dry_run)))
+    }
+
+    /// `timings` has the stages so far.
+    async fn finish_verdict(
+        &self,
+        caller: &Caller,
+        step: ApiResult<Step>,
+        merge_check: Option<MergeCheck>,
+        mut timings: Timings,
+    ) -> ApiResult<Verdict> {
         let (start, dry_run) = (Instant::now(), async { self.take_step(caller, step?).await });
         let Some(merge_check) = merge_check else {
             let verdict = dry_run.await?;
@@ -80,6 +102,7 @@ impl Controller {
 struct PlannedVerdict {
     step: ApiResult<Step>,
     merge_check: Option<MergeCheck>,
+    edit: Option<JudgedEdit>,
     _pin: CompilationPin,
 }
 
@@ -91,14 +114,17 @@ struct Step {
 
 fn plan_verdict(snapshot: &Snapshot, author: String, request: VerifyRequest) -> ApiResult<PlannedVerdict> {
     let VerifyRequest { policy, network, events, assertions, base, overrides, sweep, .. } = request;
+    let VerifyRequest { rollback_version, rollback_inventory, attached_assertions, .. } = request;
     let network = network.map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
     let file_warnings = Vec::from_iter(network.iter().flat_map(|network| network.list_file_warnings()));
     let (policy, inventory) =
         (policy.map(|policy| Arc::new(policy).into()), network.map(|network| Arc::new(network).into()));
     let edit = Edit { author, policy, inventory, base, is_dry_run: true, ..Edit::default() };
+    let edit = Edit { rollback_version, rollback_inventory, attached_assertions, ..edit };
     let ResolvedEdit { policy, pin, inventory, verdict: mut check, merge_check } =
         time_stage("leader: merge and diff", || snapshot.resolve_edit(edit))?;
     check.report.warnings.extend(file_warnings);
+    let edit = (check.state == VerdictState::Passed).then(|| JudgedEdit::new(snapshot, &check, &policy, &inventory));
     let plan_step = || {
         if check.state != VerdictState::Passed {
             return Ok(Step { verdict: check, plan: None });
@@ -116,11 +142,8 @@ fn plan_verdict(snapshot: &Snapshot, author: String, request: VerifyRequest) -> 
         if let Some(inventory) = inventory {
             intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory, &[])?.into();
         }
-        let assertions = match assertions {
-            Some(text) => intent.parse_new_assertions(&text, &events)?,
-            None => intent.parse_assertions(None)?,
-        };
+        let assertions = intent.parse_change_assertions(assertions.as_deref(), &check, &events)?;
         Ok(Step { verdict: check, plan: Some(intent.plan_dry_run(policy, events, assertions, &overrides, sweep)) })
     };
-    Ok(PlannedVerdict { step: plan_step(), merge_check, _pin: pin })
+    Ok(PlannedVerdict { step: plan_step(), merge_check, edit, _pin: pin })
 }

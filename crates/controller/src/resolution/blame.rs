@@ -71,12 +71,21 @@ fn find_last_changes<P: Part>(
     lines: &[&ChangedLine],
 ) -> ApiResult<HashMap<u64, LastChanges>> {
     let hashes = lines.iter().flat_map(|line| &line.items).map(|item| item.hash).collect_vec();
+    find_item_changes::<P>(history, newest, &hashes)
+}
+
+/// Returns the last versions up to `newest` that changed each of the items that have `hashes`.
+pub(super) fn find_item_changes<P: Part>(
+    history: HistoryReader,
+    newest: u64,
+    hashes: &[u64],
+) -> ApiResult<HashMap<u64, LastChanges>> {
     if hashes.is_empty() {
         return Ok(HashMap::new());
     }
     let read_identity = |version| Ok(history.find_version(version)?.map(|record| record.to_identity()));
     let read_changes = |version| read_changes::<P>(history, version, version + MAX_RECOMPUTED_VERSION_COUNT > newest);
-    history.environment.get_change_index().find_last_changes(P::KIND, newest, &hashes, &read_identity, &read_changes)
+    history.environment.get_change_index().find_last_changes(P::KIND, newest, hashes, &read_identity, &read_changes)
 }
 
 /// Returns the version before `version`, and the change between them. The first version has no change.

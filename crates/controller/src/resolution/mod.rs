@@ -9,6 +9,7 @@ mod rebase;
 mod refusal;
 #[cfg(test)]
 mod tests;
+mod undoing;
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::{InventoryDiff, rename_root};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
-use metaroute_protocol::{Base, Blob, Right, Verdict};
+use metaroute_protocol::{Authorization, Base, Blob, Right, Verdict};
 pub(crate) use part::Part;
 use proof::UncheckedMerge;
 pub(crate) use proof::{MergedEdit, Resolution};
@@ -42,6 +43,8 @@ pub(crate) struct Edit {
     pub(crate) rollback_inventory: bool,
     /// The result must have the content of `rollback_version`.
     pub(crate) requires_exact_rollback: bool,
+    pub(crate) authorization: Option<Authorization>,
+    pub(crate) attached_assertions: Vec<String>,
     pub(crate) base: Base,
     /// The edit must need no merge. Without `base`, this is its base.
     pub(crate) expected_version: Option<u64>,
@@ -89,6 +92,15 @@ impl Edit {
         refusals.extend(self.check_superseded::<Network>(history, newest)?);
         refusals.extend(policy.refusal.take().into_iter().chain(inventory.refusal.take()));
         refusals.extend(self.check_unedited_parts(newest, &policy, &inventory));
+        let is_already_deployed = self.rollback_version.is_none()
+            && (policy.is_edited || inventory.is_edited)
+            && (policy.outdated_base.is_some() || inventory.outdated_base.is_some())
+            && !Sources::has_edits(&old_sources, merged_policy.load_value()?)
+            && inventory
+                .content
+                .as_ref()
+                .zip(old_inventory.as_ref())
+                .map_or(Ok(true), |(new, old)| new.is_equal(old))?;
         let mut warnings = [std::mem::take(&mut policy.warnings), std::mem::take(&mut inventory.warnings)].concat();
         if self.policy.is_some() {
             refusals.extend(check_unused_files(&old_sources, merged_policy.load_value()?));
@@ -112,7 +124,20 @@ impl Edit {
             warnings.extend(deferred.collect::<Vec<_>>().first().map(Refusal::to_string));
         }
 
+        let record = EditRecord {
+            author: self.author.clone(),
+            previous_version: newest,
+            policy: std::mem::take(&mut policy.edit),
+            inventory: std::mem::take(&mut inventory.edit),
+        };
+        let is_rolled_back = |version| {
+            self.rollback_version.is_some_and(|target| target < version)
+                && version <= self.base.base_version.unwrap_or(newest)
+        };
         let mut summary = Verdict {
+            detached_versions: undoing::list_undone_versions(history, &record, is_rolled_back)?,
+            attached_assertions: self.attached_assertions.clone(),
+            authorization: self.authorization.clone(),
             base_version: newest,
             merge_base_version: (policy.get_outdated_version())
                 .or(inventory.get_outdated_version().filter(|_| inventory.content.is_some())),
@@ -128,6 +153,7 @@ impl Edit {
         summary.report.warnings = warnings;
         Ok(MergedEdit {
             is_merged,
+            is_already_deployed,
             policy: merged_policy,
             old_policy: old_sources,
             unchecked_merge: (policy.outdated_base.zip(submitted_policy)).map(|(base, submitted)| UncheckedMerge {
@@ -138,12 +164,7 @@ impl Edit {
             inventory: inventory.content.map(|inventory| inventory.load_blob().clone()),
             refusal: refusals.into_iter().next(),
             summary,
-            record: EditRecord {
-                author: self.author.clone(),
-                previous_version: newest,
-                policy: policy.edit,
-                inventory: inventory.edit,
-            },
+            record,
             edit: self,
         })
     }

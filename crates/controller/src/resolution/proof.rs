@@ -24,6 +24,8 @@ pub(crate) struct MergedEdit {
     pub(super) old_policy: Arc<Sources>,
     /// Whether `policy` differs from what was submitted or restored.
     pub(super) is_merged: bool,
+    /// Whether the merge of an edit equals its parent.
+    pub(super) is_already_deployed: bool,
     /// `None` keeps the newest.
     pub(crate) inventory: Option<Blob>,
     pub(super) unchecked_merge: Option<UncheckedMerge>,
@@ -77,6 +79,11 @@ impl Resolution {
 }
 
 impl MergedEdit {
+    /// Whether its commit attaches or detaches assertions.
+    pub(crate) fn changes_assertions(&self) -> bool {
+        !self.summary.attached_assertions.is_empty() || !self.summary.detached_versions.is_empty()
+    }
+
     /// Returns the verdict before the dry run. It fails with `BadInput` if the submitted policy does not compile.
     pub(crate) fn prove_policy(&self, history: HistoryReader) -> ApiResult<Verdict> {
         let policy = self.policy.load_value()?;
@@ -86,6 +93,13 @@ impl MergedEdit {
         let mut verdict =
             Verdict { state, reason, policy_name, properties, culprit, witness, source_diff, ..self.summary.clone() };
         verdict.report.warnings.extend(report.warnings);
+        if self.is_already_deployed && state == VerdictState::Passed {
+            let message = format!("version {} already has this edit, so it changes nothing", verdict.base_version);
+            match self.edit.base.requires_change {
+                true => (verdict.state, verdict.reason) = (VerdictState::Refused, Some(message)),
+                false => verdict.report.warnings.push(message),
+            }
+        }
         if verdict.base_version > 0 && state == VerdictState::Passed {
             verdict.incompatibility = describe_incompatibility(policy, &self.old_policy)?;
             verdict.is_compatible = verdict.incompatibility.is_none();

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use flate2::{Compression, bufread::ZlibDecoder, write::ZlibEncoder};
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Bytes, Identity, Verdict};
+use metaroute_protocol::{ActionKind, Bytes, Identity, Verdict};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A verdict lists every assertion, and a rollout stores it twice. Compressing a longer record would delay the leader.
@@ -44,6 +44,16 @@ pub fn format_rollout_key(request_id: &str) -> String {
 /// The archive key of a dry run, whose value is a `Verdict` in JSON, compressed with zlib.
 pub fn format_dry_run_key(request_id: &str) -> String {
     format!("dry-run/{request_id}")
+}
+
+/// The archive key of a part of the content of a change request. The value is empty once the request has been dropped.
+pub(crate) fn format_request_part_key(id: &str, index: u64) -> String {
+    format!("request/{id}/{index}")
+}
+
+/// The archive key of an `ActionRecord` in JSON. `index` distinguishes those of one command.
+pub(crate) fn format_action_record_key(kind: ActionKind, revision: u64, index: usize) -> String {
+    format!("action/{kind}/{revision:020}/{index:06}")
 }
 
 /// Identifies a change of tokens, assertions or workers. Only its fingerprint is stored.

@@ -1,12 +1,14 @@
 //! The entries of the log, and how each changes the state.
 
 use metaroute_protocol::{
-    Blob, BlobId, Bytes, Configuration, Host, Identity, LogPosition, Manifest, PatchReference, Replacement, ShardId,
-    WorkerId,
+    ApprovalRule, Blob, BlobId, Bytes, Configuration, Host, Identity, LogPosition, Manifest, PatchReference,
+    Replacement, ShardId, WorkerId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Rollout, State, format_dry_run_key, format_injection_key, format_rollout_key, format_version_key};
+use super::{
+    Rollout, State, decode_json, format_dry_run_key, format_injection_key, format_rollout_key, format_version_key,
+};
 
 /// An atomic update. It takes effect only on the very state that the leader decided it on, so applying it checks nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,9 +18,9 @@ pub struct Command {
 }
 
 impl Command {
-    /// A command that only archives verdicts neither depends on the state nor changes it, so `revision` is ignored.
+    /// A command that only stores dry runs does not depend on the state, and invalidates no decision, so `revision` is ignored.
     fn is_conditional(&self) -> bool {
-        !self.changes.iter().all(|change| matches!(change, Change::ArchiveVerdict { .. }))
+        !self.changes.iter().all(|change| matches!(change, Change::ArchiveVerdict { .. } | Change::AddRequest { .. }))
     }
 }
 
@@ -97,6 +99,14 @@ pub enum Change {
     },
     RecordReplacement(Replacement),
     SetMinStandbyCount(u32),
+    /// `request` is a `ChangeRequest` in JSON.
+    AddRequest {
+        request: Bytes,
+        content: Bytes,
+    },
+    /// Replaces the `ChangeRequest` with the ID of this one, which is in JSON.
+    ReplaceRequest(Bytes),
+    SetApprovalRule(ApprovalRule),
 }
 
 /// A rollout of a batch, and the policy that its version number will name.
@@ -123,7 +133,11 @@ impl State {
             }
             self.revision += 1;
         }
-        let records = command.changes.into_iter().filter_map(|change| self.apply_change(position, change)).collect();
+        let mut records = Vec::new();
+        for change in command.changes {
+            let record = self.apply_change(position, change, &mut records);
+            records.extend(record);
+        }
         if let Some(manifest) = self.manifest.as_mut().filter(|manifest| manifest.configuration.epoch != self.epoch) {
             (manifest.position, manifest.configuration.epoch) = (position, self.epoch);
         }
@@ -145,7 +159,13 @@ impl State {
         self.rollouts.sort_by_key(|rollout| rollout.version.is_none());
     }
 
-    fn apply_change(&mut self, position: LogPosition, change: Change) -> Option<(String, Bytes)> {
+    /// Returns the record to archive. A change that has several appends them to `records`.
+    fn apply_change(
+        &mut self,
+        position: LogPosition,
+        change: Change,
+        records: &mut Vec<(String, Bytes)>,
+    ) -> Option<(String, Bytes)> {
         match change {
             Change::InsertBlob(blob) => _ = self.blobs.insert(blob),
             Change::PatchBlob { reference, patch } => {
@@ -165,6 +185,7 @@ impl State {
                     self.rollouts.iter_mut().find(|rollout| rollout.version == Some(configuration.version))?;
                 let key = format_version_key(configuration.version);
                 rollout.record = Some(record.clone());
+                self.review.record_commit(rollout);
                 (self.policy_name, self.epoch) = (rollout.policy_name.clone(), configuration.epoch);
                 self.manifest = Some(Manifest { position, configuration });
                 return Some((key, record));
@@ -201,6 +222,11 @@ impl State {
             }
             Change::RecordReplacement(replacement) => self.fleet.record_replacement(replacement),
             Change::SetMinStandbyCount(count) => self.fleet.min_standby_count = count,
+            Change::AddRequest { request, content } => {
+                records.extend(self.review.add_request(decode_json(&request).ok()?, &content))
+            }
+            Change::ReplaceRequest(request) => self.review.replace_request(decode_json(&request).ok()?),
+            Change::SetApprovalRule(rule) => self.review.approval_rule = rule,
             Change::SetPlacement(placement) => self.manifest.as_mut()?.configuration.placement = placement,
             Change::SetWorkerProcess { id, boot_id, is_stopped } => {
                 let record = self.workers.get_mut(&id)?;

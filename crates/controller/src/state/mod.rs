@@ -1,18 +1,23 @@
 //! The replicated state: everything that cannot be recomputed.
 
 mod archive;
+mod attachments;
 mod command;
 mod fleet;
 mod restore;
+mod review;
 mod rollout;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use archive::*;
+pub(crate) use attachments::{keep_attachments, list_attached_versions, update_attachments};
 pub use command::{Change, Command, Fingerprint, Reservation};
 pub use fleet::{Fleet, count_tolerated_failures};
 use metaroute_protocol::{Blob, BlobPatch, BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};
 pub use restore::RestoreSummary;
+pub use review::Review;
+pub(crate) use review::{REQUIRED_AUTHOR_COUNT, list_part_keys, summarize_line};
 pub use rollout::Rollout;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +44,8 @@ pub struct State {
     /// The blobs of the manifest and of the rollouts.
     pub blobs: BlobStore,
     pub fleet: Fleet,
+    /// A dry run adds its change request without a new `revision`.
+    pub review: Review,
 }
 
 /// A member of the cluster.

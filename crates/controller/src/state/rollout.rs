@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use metaroute_protocol::{Base, BlobId, Bytes, Overrides, PatchReference};
+use metaroute_protocol::{Authorization, Base, BlobId, Bytes, Overrides, PatchReference};
 use serde::de::{self, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
 
@@ -34,6 +34,8 @@ pub struct Rollout {
     pub expected_version: Option<u64>,
     pub base: Base,
     pub overrides: Overrides,
+    pub authorization: Option<Authorization>,
+    pub attached_assertions: Vec<String>,
     pub timeout: Duration,
     /// Reserved when the prepare starts.
     pub version: Option<u64>,
@@ -49,6 +51,11 @@ impl Rollout {
     pub(super) fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
         let patch = self.sources_patch.into_iter().flat_map(|reference| [reference.old, reference.patch]);
         patch.chain(self.inventory).chain(self.sources).chain(self.resolved_sources)
+    }
+
+    /// Returns the ID of the change request that it deploys.
+    pub(crate) fn get_change_request(&self) -> Option<&str> {
+        self.authorization.as_ref()?.change_request.as_deref()
     }
 
     /// Returns the `Sources` that `version` names. Formats 1 and 2 had no merges.

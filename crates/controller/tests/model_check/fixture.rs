@@ -46,7 +46,11 @@ impl Client {
     pub(crate) fn create_write(self) -> Write {
         let change_worker = |id, action| {
             let request = WorkerRequest { id: NodeId::from(id), action, timeout: Timeout::default() };
-            Write::Administer { request_id: format!("{self:?}"), action: AdminAction::ChangeWorker(request) }
+            Write::Administer {
+                request_id: format!("{self:?}"),
+                author: "admin".into(),
+                action: AdminAction::ChangeWorker(request),
+            }
         };
         match self {
             Self::Rollout { number, expected_version } => {

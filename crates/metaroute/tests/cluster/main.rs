@@ -25,6 +25,7 @@ mod outages;
 mod outcomes;
 mod overload;
 mod replaced_machines;
+mod requests;
 mod retries;
 mod rollouts;
 mod snapshots;

@@ -21,6 +21,14 @@ pub(crate) struct CommandOutput {
 }
 
 impl CommandOutput {
+    pub(crate) fn from_command(command: &mut Command) -> Self {
+        let output = command.output().expect("the binary starts");
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        let status =
+            output.status.code().unwrap_or_else(|| panic!("the binary ended with {}: {stderr}", output.status));
+        Self { status, stdout, stderr }
+    }
+
     #[track_caller]
     pub(crate) fn assert_status(self, expected_status: i32) -> Self {
         assert_eq!(self.status, expected_status, "exit status\nstdout: {}\nstderr: {}", self.stdout, self.stderr);
@@ -42,10 +50,7 @@ pub(crate) fn create_command(arguments: Arguments) -> Command {
 
 /// Runs the binary to completion.
 pub(crate) fn run_command(arguments: Arguments) -> CommandOutput {
-    let output = create_command(arguments).output().expect("the binary starts");
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    let status = output.status.code().unwrap_or_else(|| panic!("the binary ended with {}: {stderr}", output.status));
-    CommandOutput { status, stdout, stderr }
+    CommandOutput::from_command(&mut create_command(arguments))
 }
 
 /// Runs the binary with `--json`, asserts its exit status and returns the object that it printed.

@@ -2,7 +2,7 @@
 
 use super::{Timeout, generate_request_id};
 use metaroute_analysis::PhaseReport;
-pub use metaroute_analysis::{Allowance, Overrides, Verdict, VerdictState};
+pub use metaroute_analysis::{Allowance, Authorization, Overrides, Verdict, VerdictState};
 use metaroute_network::{Event, EventScript, NetworkFiles, list_content_lines};
 use metaroute_policy::{SourceText, Sources};
 use metaroute_transport::NodeId;
@@ -72,6 +72,8 @@ pub struct Base {
     pub submission_id: Option<String>,
     /// Whether the root file keeps the name that it has in the newest version.
     pub keeps_root_name: bool,
+    /// Refuses an edit that the newest version already has, instead of making a version that changes nothing.
+    pub requires_change: bool,
 }
 
 /// The CSV texts of an inventory. This type only describes [`NetworkFiles`] in the OpenAPI schema.
@@ -170,6 +172,17 @@ pub struct VerifyRequest {
     /// A short form of `network`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub network_patch: Option<NetworkPatch>,
+    /// Judges a rollback to this version instead of `policy`.
+    pub rollback_version: Option<u64>,
+    /// Also restores the inventory of `rollback_version`.
+    #[serde(default)]
+    pub rollback_inventory: bool,
+    /// The message of the change request.
+    #[serde(default)]
+    pub message: String,
+    /// As in a rollout.
+    #[serde(default)]
+    pub attached_assertions: Vec<String>,
     /// Events to simulate after the initial convergence.
     #[serde(default)]
     pub events: EventScript,
@@ -202,6 +215,14 @@ pub struct RolloutRequest {
     /// Also restores the inventory of `rollback_version`.
     #[serde(default)]
     pub rollback_inventory: bool,
+    /// With `rollback_version`: needs no approval, and accepts the findings that undoing the later versions implies.
+    #[serde(default)]
+    pub emergency: bool,
+    /// Deploys the change request with this ID. It excludes every field that describes a change.
+    pub verdict: Option<String>,
+    /// Assertions that are in force from this change until it is undone, one line each.
+    #[serde(default)]
+    pub attached_assertions: Vec<String>,
     /// Replaces the inventory.
     #[schema(value_type = Option<InventoryTexts>)]
     pub network: Option<NetworkFiles<SourceText>>,
@@ -256,6 +277,9 @@ pub struct InjectRequest {
     pub request_id: String,
     #[serde(default)]
     pub timeout: Timeout,
+    /// The server sets it to the name of the token.
+    #[serde(skip)]
+    pub author: String,
 }
 
 fn get_default_wait() -> bool {
@@ -270,6 +294,7 @@ impl Default for InjectRequest {
             wait: get_default_wait(),
             request_id: generate_request_id(),
             timeout: Timeout::default(),
+            author: String::new(),
         }
     }
 }

@@ -4,6 +4,7 @@ use super::{Checkout, InventoryTexts, Verdict, VerdictState};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
+use strum::{Display, EnumString};
 use utoipa::{IntoParams, ToSchema};
 
 /// Selects a stored verdict.
@@ -73,6 +74,9 @@ pub struct VersionRecord {
 pub struct PullRequest {
     /// The newest by default.
     pub version: Option<u64>,
+    /// The ID of a change request. The result has its edited files, and the `version`, the hashes and the `base_network`
+    /// of its base. It excludes the other fields.
+    pub verdict: Option<String>,
     pub policy_checkout: Option<Checkout>,
     pub network_checkout: Option<Checkout>,
 }
@@ -96,4 +100,68 @@ pub struct VersionFiles {
     pub network_hash: Option<String>,
     /// The request ID of a rollout from the checkouts that has no verdict yet, and so may change their base.
     pub pending_request_id: Option<String>,
+}
+
+/// What a write that creates no version changes.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    Display,
+    EnumString,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ActionKind {
+    Assertions,
+    Events,
+    Tokens,
+    Workers,
+    /// The approval rule, and the reviews of change requests.
+    Approvals,
+}
+
+/// A write that created no version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ActionRecord {
+    /// Increases with time. The writes of one log entry have the same.
+    pub revision: u64,
+    pub kind: ActionKind,
+    #[schema(value_type = String, format = DateTime)]
+    pub time: jiff::Timestamp,
+    pub author: String,
+    /// The tokens that approved it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub approvers: Vec<String>,
+    /// One line.
+    pub summary: String,
+    /// The diff of the assertions up to 32 KiB, or the first 100 of several events.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub detail: String,
+}
+
+/// A page of the writes that created no version.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ActionQuery {
+    /// All kinds by default.
+    pub kind: Option<ActionKind>,
+    /// 20 by default, and at most 1,000. A page is extended to the end of its last revision.
+    pub limit: usize,
+    /// Lists only this revision and older ones.
+    pub max_revision: Option<u64>,
+}
+
+impl Default for ActionQuery {
+    fn default() -> Self {
+        Self { kind: None, limit: HistoryQuery::default().limit, max_revision: None }
+    }
 }

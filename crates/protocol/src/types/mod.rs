@@ -3,11 +3,12 @@
 mod changes;
 mod history;
 mod queries;
+mod requests;
 mod status;
 mod tokens;
 
 pub use jiff::Timestamp;
-pub use {changes::*, history::*, queries::*, status::*, tokens::*};
+pub use {changes::*, history::*, queries::*, requests::*, status::*, tokens::*};
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

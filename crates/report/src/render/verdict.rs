@@ -10,13 +10,15 @@ use super::sweep::{add_failures, summarize_sweep};
 use super::traffic::{summarize_latency, summarize_traffic};
 use super::{format_counts, render_phases};
 use crate::decision::{format_count, qualify_state, summarize_names};
-use crate::{DryRunReport, Verdict, VerdictState};
+use crate::{Authorization, DryRunReport, Verdict, VerdictState};
 use itertools::Itertools;
 
 /// Renders the decision and its reason, a summary of the change and its effect, and then the details.
 pub fn render_verdict(verdict: &Verdict, format: Format) -> String {
     let summary = Document::render(format, |document| {
-        let lines = [summarize_change(verdict), summarize_effect(&verdict.report), summarize_context(verdict)].concat();
+        let effect = summarize_effect(&verdict.report);
+        let lines = [summarize_authorization(verdict), summarize_change(verdict), effect, summarize_context(verdict)];
+        let lines = lines.concat();
         add_summary(document, &format_decision(verdict), verdict.reason.as_deref(), lines);
         add_warnings(document, &verdict.report);
         add_change(document, verdict);
@@ -69,6 +71,21 @@ fn add_summary(document: &mut Document, title: &str, reason: Option<&str>, mut l
 
 fn add_warnings(document: &mut Document, report: &DryRunReport) {
     report.warnings.iter().for_each(|warning| document.add_paragraph(&format!("Warning: {warning}")));
+}
+
+fn summarize_authorization(verdict: &Verdict) -> Vec<String> {
+    let mut lines = Vec::new();
+    if let Some(Authorization { change_request, approvers, deployer, is_emergency, .. }) = &verdict.authorization {
+        lines.extend(is_emergency.then(|| format!("Emergency rollback by {}, without approval.", verdict.author)));
+        lines.extend(change_request.as_ref().zip(deployer.as_ref()).map(|(id, deployer)| {
+            let approvers = summarize_names(approvers).unwrap_or("nobody".to_owned());
+            format!("Change request {id} by {}, approved by {approvers}, submitted by {deployer}.", verdict.author)
+        }));
+    }
+    lines.extend(verdict.attached_assertions.iter().map(|text| format!("Until it is undone: {text}")));
+    let detached = verdict.detached_versions.iter();
+    lines.extend(detached.map(|version| format!("It ends the assertions that are attached to version {version}.")));
+    lines
 }
 
 fn summarize_change(verdict: &Verdict) -> Vec<String> {
@@ -136,7 +153,10 @@ fn summarize_effect(report: &DryRunReport) -> Vec<String> {
 
 fn summarize_context(verdict: &Verdict) -> Vec<String> {
     let events = summarize_names(&verdict.events).map(|events| format!("Events in force: {events}"));
-    events.into_iter().chain(verdict.request_id.as_ref().map(|id| format!("Request ID: {id}"))).collect()
+    let id = verdict.request_id.as_ref();
+    let is_deployable = verdict.edit_hash.is_some() && verdict.state == VerdictState::Passed;
+    let command = id.filter(|_| is_deployable).map(|id| format!("To deploy exactly this edit: rollout --verdict {id}"));
+    [events, id.map(|id| format!("Request ID: {id}")), command].into_iter().flatten().collect()
 }
 
 fn add_change(document: &mut Document, verdict: &Verdict) {

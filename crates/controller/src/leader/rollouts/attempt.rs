@@ -39,7 +39,7 @@ pub(super) struct Attempt {
     pub(super) parent: Option<Parent>,
     /// The merged policy. The next rollout of the chain is merged into it while it is being proved.
     pub(super) policy: Option<Blob>,
-    /// False if the merge was refused or changes the inventory.
+    /// False if the merge was refused, or changes the inventory or the assertions.
     pub(super) can_be_parent: bool,
     /// Set between the end of the merge and the start of the proof.
     unproved_merge: Option<Arc<MergedEdit>>,
@@ -126,7 +126,8 @@ impl Attempt {
         match result {
             _ if !self.is_resolving() || self.parent != Some(parent) => {}
             Ok(ResolveOutput::Merged(merge)) if self.policy.is_none() => {
-                self.can_be_parent = merge.refusal.is_none() && merge.inventory.is_none();
+                self.can_be_parent =
+                    merge.refusal.is_none() && merge.inventory.is_none() && !merge.changes_assertions();
                 (self.policy, self.unproved_merge) = (Some(merge.policy.load_blob().clone()), Some(merge));
             }
             Ok(ResolveOutput::Proved(merge, resolution)) if self.proved_merge.ptr_eq(&merge) => {
@@ -206,7 +207,8 @@ impl Attempt {
         if let Some(Parent::Queued(parent)) = &self.parent {
             Arc::make_mut(&mut base).policy = Arc::new(decode_blob(parent)?);
         }
-        let (policy, assertions) = (Arc::new(decode_blob(self.get_policy())?), intent.parse_assertions(None)?);
+        let policy = Arc::new(decode_blob(self.get_policy())?);
+        let assertions = intent.parse_change_assertions(None, &resolution.verdict, &EventScript::default())?;
         let mut plan = base.plan_dry_run(policy, EventScript::default(), assertions, &rollout.overrides, None);
         // The job is encoded, so the plan need not keep the parent's files.
         plan.intent = intent;

@@ -12,6 +12,7 @@ use super::{Context, Proposal, RolloutQueue};
 use crate::history::StoredVersion;
 use crate::leader::Intent;
 use crate::leader::acknowledgments::{WaitReason, check_health, collect_acknowledgments};
+use crate::leader::change_assertions::plan_attachments;
 use crate::resolution::Resolution;
 use crate::state::{
     Change, Reservation, Rollout, decode_json, encode_json, format_stopped_workers_key, format_version_key,
@@ -161,6 +162,7 @@ impl RolloutQueue {
                 Verdict { state: VerdictState::Committed, base_version, version: Some(version), ..verdict.clone() };
             verdict.report.phases =
                 vec![PhaseReport { traffic: verdict.report.phases[0].traffic.clone(), ..phase.clone() }];
+            changes.extend(plan_attachments(context.state, &verdict, version));
             let record = encode_json(&StoredVersion {
                 version,
                 author: rollout.author.clone(),

@@ -183,8 +183,8 @@ impl Rollout {
                 ["monotonic", "strictly_monotonic", "isotonic"].map(|name| (name.into(), "unknown".into())).into();
         }
         let (author, message, time) = (self.author.clone(), self.message.clone(), self.time.clone());
-        let request_id = Some(self.request_id.clone());
-        Verdict { policy_name, properties, request_id, author, message, time, ..Verdict::default() }
+        let (request_id, authorization) = (Some(self.request_id.clone()), self.authorization.clone());
+        Verdict { policy_name, properties, request_id, author, message, time, authorization, ..Verdict::default() }
     }
 }
 

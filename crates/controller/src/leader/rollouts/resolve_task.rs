@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use metaroute_api::{ApiError, ApiResult};
+use metaroute_api::ApiResult;
 use metaroute_policy::catch_panic;
 use metaroute_protocol::{Blob, BlobPatch, Verdict, VerdictState};
 
@@ -64,6 +64,8 @@ impl ResolveTask {
             rollback_version: rollout.rollback_version,
             rollback_inventory: rollout.rollback_inventory,
             requires_exact_rollback: rollout.requires_exact_rollback,
+            authorization: rollout.authorization.clone(),
+            attached_assertions: rollout.attached_assertions.clone(),
             base: rollout.base.clone(),
             expected_version: rollout.expected_version,
             queued_policy: if let Parent::Queued(queued) = &self.parent { Some(queued.clone()) } else { None },
@@ -77,7 +79,5 @@ fn read_submitted_policy(history: HistoryReader, rollout: &Rollout) -> ApiResult
     let Some(reference) = rollout.sources_patch else {
         return rollout.sources.map(|id| history.read_content(id)).transpose();
     };
-    let patch = BlobPatch { reference, blob: history.read_content(reference.patch)? };
-    let policy = patch.apply(&history.read_content(reference.old)?);
-    policy.map(Some).ok_or_else(|| ApiError::internal(format!("the patch of policy {:?} is invalid", reference.new)))
+    history.apply_patch(BlobPatch { reference, blob: history.read_content(reference.patch)? }).map(Some)
 }

@@ -1,26 +1,34 @@
 //! `metaroute assertions`.
 
-use super::ClusterArguments;
+use super::{ClusterArguments, requests::report_pending_request};
 use crate::output::{ExitStatus, Output, replace_controls};
 use itertools::Itertools;
 use metaroute_analysis::{AssertionResult, Assertions, Format, render_assertions};
-use metaroute_api::{AssertionsFile, VerifyRequest};
+use metaroute_api::{AssertionsFile, Client, VerifyRequest};
 use metaroute_network::read_text;
+use serde_json::json;
 use std::path::{Path, PathBuf};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Print the stored assertions
     Show(ClusterArguments),
-    /// Replace the stored assertions
+    /// Replace the stored assertions, except those that are attached to a version
     Set {
         /// The assertions file
         file: PathBuf,
         #[command(flatten)]
         cluster: ClusterArguments,
     },
-    /// Remove all stored assertions
+    /// Remove the stored assertions, except those that are attached to a version
     Clear(ClusterArguments),
+    /// Remove the assertions that `--assert` attached to a version
+    Detach {
+        #[arg(value_name = "VERSION")]
+        attached_version: u64,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
 }
 
 impl Command {
@@ -33,16 +41,32 @@ impl Command {
             }
             Self::Set { file, cluster } => {
                 let file = AssertionsFile { text: read_assertions(&file)? };
-                let report = store_assertions(&cluster, file)?;
+                let client = cluster.connect("Storing the assertions")?;
+                if let Some(status) = client.set_assertions(&file)? {
+                    return Ok(report_pending_request(output, &status));
+                }
+                let report = check_newest_version(&client, &cluster, file);
                 output.print_change_report(&report, "the assertions are stored", || {
                     replace_controls(&report.render_text())
                 });
             }
             Self::Clear(cluster) => {
-                cluster.connect("Removing the assertions")?.clear_assertions()?;
+                if let Some(status) = cluster.connect("Removing the assertions")?.clear_assertions()? {
+                    return Ok(report_pending_request(output, &status));
+                }
                 output.print_change_report(&AssertionsFile::default(), "the assertions are removed", || {
-                    "Removed all assertions.".to_owned()
+                    "Removed all assertions that are not attached to a version.".to_owned()
                 });
+            }
+            Self::Detach { attached_version, cluster } => {
+                if let Some(status) = cluster.connect("Removing the assertions")?.detach_assertions(attached_version)? {
+                    return Ok(report_pending_request(output, &status));
+                }
+                output.print_change_report(
+                    &json!({ "detached": attached_version }),
+                    "the assertions are removed",
+                    || format!("Removed the assertions of version {attached_version}."),
+                );
             }
         }
         Ok(ExitStatus::Success)
@@ -58,10 +82,7 @@ struct StoreReport {
     warning: Option<String>,
 }
 
-/// Stores `file`, then checks the newest version against it.
-fn store_assertions(cluster: &ClusterArguments, file: AssertionsFile) -> anyhow::Result<StoreReport> {
-    let client = cluster.connect("Storing the assertions")?;
-    client.set_assertions(&file)?;
+fn check_newest_version(client: &Client, cluster: &ClusterArguments, file: AssertionsFile) -> StoreReport {
     let request = VerifyRequest { assertions: Some(file.text.clone()), timeout: cluster.timeout, ..Default::default() };
     let (assertions, warning) = match client.verify_policy(&request) {
         Ok(verdict) => {
@@ -74,7 +95,7 @@ fn store_assertions(cluster: &ClusterArguments, file: AssertionsFile) -> anyhow:
         }
         Err(error) => (Vec::new(), Some(error.message)),
     };
-    Ok(StoreReport { text: file.text, assertions, warning })
+    StoreReport { text: file.text, assertions, warning }
 }
 
 impl StoreReport {

@@ -15,6 +15,7 @@ mod processes;
 mod pull;
 mod reads;
 mod record;
+mod requests;
 mod rollout;
 mod status;
 mod submission;
@@ -41,10 +42,16 @@ pub(crate) enum Command {
     Verify(verify::Arguments),
     /// Write a version's policy and inventory to a directory, as the base for edits
     Pull(pull::Arguments),
-    /// Verify a policy, then deploy it to every router
+    /// Verify a policy or a change request, then deploy it to every router
     Rollout(rollout::RolloutArguments),
     /// Show the stored verdict of an earlier `verify` or rollout
     Verdict(verdict::Arguments),
+    /// List, show, approve or close change requests: the edits that `verify` has kept
+    #[command(subcommand)]
+    Request(requests::Command),
+    /// Show or set which changes need a second author
+    #[command(subcommand)]
+    Approval(requests::ApprovalCommand),
     /// Deploy the policy of an earlier version as a new version
     Rollback(rollout::RollbackArguments),
     /// Change the network inventory of a cluster
@@ -58,7 +65,7 @@ pub(crate) enum Command {
     Audit(reads::AuditArguments),
     /// Print the routes of every live router as CSV
     Routes(reads::RoutesArguments),
-    /// List the committed versions, or show one
+    /// List the committed versions or the other changes, or show one version
     History(history::Arguments),
     /// Show or change the assertions that gate every rollout
     #[command(subcommand)]
@@ -108,6 +115,8 @@ impl Command {
             Self::Pull(arguments) => arguments.run(output),
             Self::Rollout(arguments) => arguments.run(output),
             Self::Verdict(arguments) => arguments.run(output),
+            Self::Request(command) => command.run(output),
+            Self::Approval(command) => command.run(output),
             Self::Rollback(arguments) => arguments.run(output),
             Self::Network(command) => command.run(output),
             Self::Inject(arguments) => arguments.run(output),

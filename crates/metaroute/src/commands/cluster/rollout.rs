@@ -1,16 +1,13 @@
 //! The commands that create a version: `rollout`, `rollback` and `network update`.
 
-use super::{ClusterArguments, checkout::BaseArguments, verdict::GateArguments};
+use super::{ClusterArguments, checkout::BaseArguments, submission::Submission, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
-use metaroute_api::{ErrorKind, RolloutRequest, generate_request_id};
+use metaroute_api::{ErrorKind, RolloutRequest, VerifyRequest, generate_request_id};
 use std::path::{Path, PathBuf};
 
 /// The flags of every command that creates a version.
 #[derive(clap::Args)]
 pub(crate) struct DeploymentArguments {
-    /// Why the change is made, for the history
-    #[arg(long, short, value_name = "TEXT")]
-    message: Option<String>,
     /// Refuse unless this version is the newest, instead of merging
     #[arg(long, value_name = "N", conflicts_with = "base_version")]
     expect_version: Option<u64>,
@@ -26,6 +23,22 @@ pub(crate) struct DeploymentArguments {
 }
 
 impl DeploymentArguments {
+    /// Judges the directory `network` or a rollback as `verify` does.
+    fn verify_change(
+        self,
+        output: Output,
+        network: Option<&Path>,
+        change: &RolloutRequest,
+    ) -> anyhow::Result<ExitStatus> {
+        self.gate.report.report_verdict(output, || {
+            let Submission { network, base, .. } = self.base.read_submission(&self.cluster, None, network)?;
+            let RolloutRequest { rollback_version, rollback_inventory, .. } = *change;
+            let request = self.gate.to_verify_request(&self.cluster);
+            let request = VerifyRequest { network, base, rollback_version, rollback_inventory, ..request };
+            Ok(self.cluster.connect("Verify")?.verify_policy(&request)?)
+        })
+    }
+
     /// Submits `change`, completed with the file `policy`, the directory `network` and the flags.
     fn deploy_change(
         self,
@@ -40,7 +53,8 @@ impl DeploymentArguments {
             let rollout = self.base.record_rollout(&self.cluster, &request_id, policy, network)?;
             let request = RolloutRequest {
                 expect_version: self.expect_version,
-                message: self.message.unwrap_or_default(),
+                message: self.gate.message.unwrap_or_default(),
+                attached_assertions: self.gate.attached_assertions,
                 overrides: self.gate.overrides.to_overrides(),
                 timeout: self.cluster.timeout,
                 ..change
@@ -59,7 +73,11 @@ impl DeploymentArguments {
 #[derive(clap::Args)]
 pub(crate) struct RolloutArguments {
     /// The policy file
-    policy: PathBuf,
+    #[arg(required_unless_present = "verdict")]
+    policy: Option<PathBuf>,
+    /// Deploy the change request that `verify` kept under this ID, with its message and overrides
+    #[arg(long, value_name = "ID", conflicts_with_all = ["policy", "network", "base_version", "message", "attached_assertions", "OverrideArguments"])]
+    verdict: Option<String>,
     /// Replace the network inventory in the same version [default: the pulled inventory, if it was edited]
     #[arg(long, value_name = "DIR")]
     network: Option<PathBuf>,
@@ -69,7 +87,8 @@ pub(crate) struct RolloutArguments {
 
 impl RolloutArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
-        self.deployment.deploy_change(output, Some(&self.policy), self.network.as_deref(), RolloutRequest::default())
+        let change = RolloutRequest { verdict: self.verdict, ..RolloutRequest::default() };
+        self.deployment.deploy_change(output, self.policy.as_deref(), self.network.as_deref(), change)
     }
 }
 
@@ -81,6 +100,12 @@ pub(crate) struct RollbackArguments {
     /// Also restore the inventory of that version
     #[arg(long)]
     inventory: bool,
+    /// Accept the findings that undoing the later versions implies, and skip the approval; the history marks it
+    #[arg(long, conflicts_with_all = ["dry_run", "attached_assertions", "OverrideArguments"])]
+    emergency: bool,
+    /// Judge the rollback as `verify` does, and change nothing
+    #[arg(long, conflicts_with_all = ["expect_version", "request_id"])]
+    dry_run: bool,
     #[command(flatten)]
     deployment: DeploymentArguments,
 }
@@ -90,8 +115,12 @@ impl RollbackArguments {
         let change = RolloutRequest {
             rollback_version: Some(self.rollback_version),
             rollback_inventory: self.inventory,
+            emergency: self.emergency,
             ..Default::default()
         };
+        if self.dry_run {
+            return self.deployment.verify_change(output, None, &change);
+        }
         self.deployment.deploy_change(output, None, None, change)
     }
 }
@@ -115,13 +144,7 @@ impl NetworkCommand {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         let Self::Update { directory, dry_run, deployment } = self;
         if dry_run {
-            return super::verify::verify_inventory(
-                &directory,
-                &deployment.base,
-                &deployment.gate,
-                &deployment.cluster,
-                output,
-            );
+            return deployment.verify_change(output, Some(&directory), &RolloutRequest::default());
         }
         deployment.deploy_change(output, None, Some(&directory), RolloutRequest::default())
     }

@@ -1,7 +1,7 @@
 //! `metaroute token`.
 
-use super::{ClusterArguments, text::render_table};
-use crate::output::{ExitStatus, Output, StatusError};
+use super::{ClusterArguments, requests::describe_next_step, text::render_table};
+use crate::output::{ExitStatus, Output, StatusError, print_diagnostic};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use itertools::Itertools;
 use metaroute_api::Right;
@@ -46,15 +46,18 @@ impl Command {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         match self {
             Self::Create { name, right, cluster } => {
-                let token = cluster.connect("Creating the token")?.create_token(&name, right)?;
-                output
-                    .print_report(&json!({ "name": name, "right": right, "token": token }), || token.clone())
-                    .map_err(|error| {
-                        let message = format!(
-                            "the token {name} is created, but its secret cannot be written; revoke it: {error}"
-                        );
-                        StatusError { status: ExitStatus::Unavailable, message }
-                    })?;
+                let (token, pending) = cluster.connect("Creating the token")?.create_token(&name, right)?;
+                let mut report = json!({ "name": name, "right": right, "token": token });
+                if let Some(status) = &pending {
+                    print_diagnostic(format_args!("The token is not valid yet. {}", describe_next_step(status)));
+                    report["pending_request"] = json!(status);
+                }
+                output.print_report(&report, || token.clone()).map_err(|error| {
+                    let message =
+                        format!("the token {name} is created, but its secret cannot be written; revoke it: {error}");
+                    StatusError { status: ExitStatus::Unavailable, message }
+                })?;
+                return Ok(if pending.is_some() { ExitStatus::NegativeVerdict } else { ExitStatus::Success });
             }
             Self::List(cluster) => {
                 let list = cluster.connect("Listing the tokens")?.list_tokens()?;

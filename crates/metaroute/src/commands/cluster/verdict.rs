@@ -6,7 +6,7 @@ use crate::output::{ExitStatus, Output, replace_controls, warn_if_unreported};
 use crate::output_files::MarkdownFile;
 use anyhow::Context;
 use metaroute_analysis::{Format, render_verdict};
-use metaroute_api::{Verdict, VerdictQuery, VerdictState};
+use metaroute_api::{Verdict, VerdictQuery, VerdictState, VerifyRequest};
 
 const TERMINAL_HEIGHT: usize = 24;
 
@@ -30,10 +30,29 @@ impl Arguments {
 /// The flags of every command that judges a change.
 #[derive(clap::Args)]
 pub(super) struct GateArguments {
+    /// Why the change is made, for its change request and the history
+    #[arg(long, short, value_name = "TEXT")]
+    pub(super) message: Option<String>,
+    /// An assertion that every later change must keep, until this change is undone
+    #[arg(long = "assert", value_name = "ASSERTION")]
+    pub(super) attached_assertions: Vec<String>,
     #[command(flatten)]
     pub(super) overrides: OverrideArguments,
     #[command(flatten)]
     pub(super) report: ReportArguments,
+}
+
+impl GateArguments {
+    /// Returns a dry run with these flags, and no change.
+    pub(super) fn to_verify_request(&self, cluster: &ClusterArguments) -> VerifyRequest {
+        VerifyRequest {
+            message: self.message.clone().unwrap_or_default(),
+            attached_assertions: self.attached_assertions.clone(),
+            overrides: self.overrides.to_overrides(),
+            timeout: cluster.timeout,
+            ..VerifyRequest::default()
+        }
+    }
 }
 
 /// The flags of every command that ends in a verdict.

@@ -1,4 +1,4 @@
-//! The dry runs on a cluster: `verify` and `network update --dry-run`.
+//! `metaroute verify`.
 
 use super::{ClusterArguments, checkout::BaseArguments, submission::Submission, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
@@ -51,10 +51,8 @@ impl Arguments {
                 events: self.events.as_deref().map(load_event_script).transpose()?.unwrap_or_default(),
                 assertions: self.assertions.as_deref().map(super::assertions::read_assertions).transpose()?,
                 sweep: self.sweep.then(Default::default),
-                overrides: self.gate.overrides.to_overrides(),
-                timeout: self.cluster.timeout,
                 timings: self.timings,
-                ..VerifyRequest::default()
+                ..self.gate.to_verify_request(&self.cluster)
             };
             timings.add_stages("client: read the files", start, &Timings::default());
             let (start, verdict) = (Instant::now(), client?.verify_policy(&request)?);
@@ -74,25 +72,4 @@ pub(super) fn load_event_script(path: &Path) -> anyhow::Result<EventScript> {
         check_policy(policy)?;
     }
     Ok(script)
-}
-
-/// Judges the newest policy on the inventory in `directory`.
-pub(super) fn verify_inventory(
-    directory: &Path,
-    base: &BaseArguments,
-    gate: &GateArguments,
-    cluster: &ClusterArguments,
-    output: Output,
-) -> anyhow::Result<ExitStatus> {
-    gate.report.report_verdict(output, || {
-        let Submission { network, base, .. } = base.read_submission(cluster, None, Some(directory))?;
-        let request = VerifyRequest {
-            network,
-            base,
-            overrides: gate.overrides.to_overrides(),
-            timeout: cluster.timeout,
-            ..VerifyRequest::default()
-        };
-        Ok(cluster.connect("Verify")?.verify_policy(&request)?)
-    })
 }

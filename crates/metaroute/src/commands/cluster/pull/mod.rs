@@ -24,6 +24,9 @@ pub(crate) struct Arguments {
     /// The version to write [default: the newest]
     #[arg(long = "version", value_name = "N")]
     selected_version: Option<u64>,
+    /// Write the files of this change request into a new directory, as an edit of its base
+    #[arg(long, value_name = "ID", conflicts_with = "selected_version")]
+    verdict: Option<String>,
     /// Where a local edit conflicts with the version, keep the local edit instead of stopping
     #[arg(long)]
     keep_local: bool,
@@ -34,6 +37,8 @@ pub(crate) struct Arguments {
 #[derive(Serialize)]
 struct Report {
     version: u64,
+    /// The change request whose edit the files have.
+    verdict: Option<String>,
     policy: PathBuf,
     /// `None` if the version has no stored inventory.
     network: Option<PathBuf>,
@@ -53,6 +58,11 @@ impl Arguments {
                 "{} was pulled from another cluster; choose another --out",
                 self.out.display()
             );
+            ensure!(
+                record.is_none() || self.verdict.is_none(),
+                "{} was pulled before; --verdict needs a new directory",
+                self.out.display()
+            );
             let files = self.fetch_files(record.as_ref())?;
             fs::create_dir_all(&self.out).with_context(|| format!("cannot create {}", self.out.display()))?;
             let lock = lock_directory(&self.out, self.cluster.get_timer().get_remaining_time())?;
@@ -70,6 +80,7 @@ impl Arguments {
     fn fetch_files(&self, record: Option<&BaseRecord>) -> anyhow::Result<VersionFiles> {
         let request = PullRequest {
             version: self.selected_version,
+            verdict: self.verdict.clone(),
             policy_checkout: record.map(|record| record.policy_checkout.clone()),
             network_checkout: record.and_then(|record| record.network_checkout.clone()),
         };
@@ -106,8 +117,11 @@ impl Arguments {
 
         let mut plan = Plan::new(&self.out)?;
         plan.add_policy(&root, files.base_policy.as_ref(), &policy, files.network.as_ref(), &file_hashes)?;
+        // With `--verdict`, `base_network` is the inventory of the pulled version, and `network` may have an edit.
+        let (base_network, pulled_network) =
+            if self.verdict.is_some() { (&None, &files.base_network) } else { (&files.base_network, &files.network) };
         if let Some(network) = &files.network {
-            plan.add_inventory(files.base_network.as_ref(), network)?;
+            plan.add_inventory(base_network.as_ref(), network)?;
         }
         let conflicts = plan
             .conflicts
@@ -153,8 +167,7 @@ impl Arguments {
             policy: root,
             policy_checkout: create_checkout(&files.policy_hash),
             network_checkout: files.network_hash.as_ref().map(create_checkout).or(network_checkout.cloned()),
-            network_hash: files
-                .network
+            network_hash: pulled_network
                 .as_ref()
                 .map(hash_inventory)
                 .or(old_record.and_then(|record| record.network_hash)),
@@ -167,6 +180,7 @@ impl Arguments {
         let written_files = complete_writes(&self.out, &mut record)?;
         Ok(Report {
             version: files.version,
+            verdict: self.verdict.clone(),
             policy: self.out.join(record.policy),
             network: files.network.as_ref().map(|_| self.out.join(NETWORK_DIRECTORY)),
             changed_files: resumed_files.into_iter().flatten().chain(written_files).sorted().dedup().collect(),
@@ -184,8 +198,9 @@ impl Report {
         let conflict =
             self.conflict.iter().map(|conflict| format!("Correct this conflict before a rollout:\n{conflict}\n"));
         format!(
-            "Pulled version {}; files changed: {}.\nPolicy:    {}\nInventory: {network}\n{}",
+            "Pulled version {}{}; files changed: {}.\nPolicy:    {}\nInventory: {network}\n{}",
             self.version,
+            self.verdict.as_ref().map(|id| format!(" with the edit of change request {id}")).unwrap_or_default(),
             self.changed_files.len(),
             self.policy.display(),
             backups.chain(conflict).format("")

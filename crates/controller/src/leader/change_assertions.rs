@@ -1,0 +1,42 @@
+//! The assertions that judge a change, and those that its commit stores.
+
+use metaroute_analysis::Assertions;
+use metaroute_api::ApiResult;
+use metaroute_network::EventScript;
+use metaroute_protocol::Verdict;
+
+use super::Intent;
+use crate::state::{Change, State, update_attachments};
+
+impl Intent {
+    /// Parses `text`, or else the stored assertions, with what the change of `check` attaches and detaches.
+    pub fn parse_change_assertions(
+        &self,
+        text: Option<&str>,
+        check: &Verdict,
+        events: &EventScript,
+    ) -> ApiResult<Assertions> {
+        if !check.attached_assertions.is_empty() {
+            self.parse_new_assertions(&check.attached_assertions.join("\n"), events)?;
+        }
+        let changed = apply_attachments(text.unwrap_or(&self.assertions), check, self.version + 1);
+        match (text, changed) {
+            (Some(text), changed) => self.parse_new_assertions(changed.as_deref().unwrap_or(text), events),
+            (None, Some(changed)) => Ok(Assertions::parse("assertions", &changed)?),
+            (None, None) => self.parse_assertions(None),
+        }
+    }
+}
+
+/// Returns the assertions after the change of `verdict` has become `version`, unless they stay the same.
+fn apply_attachments(assertions: &str, verdict: &Verdict, version: u64) -> Option<String> {
+    let Verdict { attached_assertions, detached_versions, .. } = verdict;
+    (!attached_assertions.is_empty() || !detached_versions.is_empty()).then(|| {
+        update_attachments(assertions, |attached| detached_versions.contains(&attached), attached_assertions, version)
+    })
+}
+
+/// Returns what the commit of `version` changes in the stored assertions. No other version of its command may change them.
+pub(super) fn plan_attachments(state: &State, verdict: &Verdict, version: u64) -> Option<Change> {
+    apply_attachments(&state.assertions, verdict, version).map(Change::SetAssertions)
+}
