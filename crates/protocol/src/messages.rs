@@ -208,6 +208,14 @@ pub struct WorkerStatus {
     pub error: Option<String>,
 }
 
+impl WorkerStatus {
+    /// Whether it shows only that the worker still runs since `earlier`, or what it has attested.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        let Self { sequence, send_time, stored_confirmed, .. } = *self;
+        *self == Self { sequence, send_time, stored_confirmed, ..earlier.clone() }
+    }
+}
+
 /// The order in which queued jobs start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum JobPriority {

@@ -8,7 +8,11 @@ use metaroute_protocol::{
     STATUS_INTERVAL, WorkerId, list_relays,
 };
 
-use super::{Leader, Output};
+use super::{Leader, Output, TICK_INTERVAL};
+
+/// The periodic directives are spread over up to this many ticks, so that the tasks of a verdict do not wait behind all.
+const MAX_RENEWAL_TICK_COUNT: usize = 5;
+const MIN_RENEWAL_COUNT: usize = 160;
 
 #[derive(Clone, Default)]
 pub(super) struct Directives {
@@ -21,6 +25,9 @@ pub(super) struct Directives {
     next_broadcast_time: Duration,
     /// The workers that get a directive before the next broadcast.
     pub(super) recipients: BTreeSet<WorkerId>,
+    /// The workers that have yet to get the periodic directive, and when the next of them do.
+    renewals: Vec<WorkerId>,
+    next_renewal_time: Duration,
     /// The workers without a quorum. Any entry may admit them.
     pub(super) waiting_workers: BTreeSet<WorkerId>,
     /// The small blobs that are new in `current`, until its broadcast.
@@ -47,12 +54,16 @@ impl Leader {
         self.directives.inline_blobs = blobs.iter().filter(is_inline).collect();
         let is_due = self.now >= self.directives.next_broadcast_time;
         // A worker must know its relays before a job arrives.
-        let needs_tree = self.scheduler.has_jobs() && self.registry.list_responsive() != self.directives.relay_tree;
-        if is_due || needs_tree || directive != self.directives.current {
+        let needs_tree =
+            (is_due || self.scheduler.has_jobs()) && self.registry.list_responsive() != self.directives.relay_tree;
+        if needs_tree || directive != self.directives.current {
             self.directives.relay_tree = self.registry.list_responsive().to_vec();
             self.directives.recipients.extend(self.registry.list_ids());
         }
         if is_due {
+            self.directives.recipients.extend(self.directives.renewals.drain(..));
+            self.directives.renewals = self.registry.list_ids().collect();
+            self.directives.next_renewal_time = self.now;
             self.directives.next_broadcast_time = self.now + STATUS_INTERVAL;
             self.state.clone().workers.keys().for_each(|&id| self.probe_if_unreachable(id));
         }
@@ -60,6 +71,12 @@ impl Leader {
     }
 
     pub(super) fn send_directives(&mut self) {
+        let Directives { renewals, next_renewal_time, recipients, .. } = &mut self.directives;
+        if self.now >= *next_renewal_time {
+            let count = MIN_RENEWAL_COUNT.max(self.state.workers.len().div_ceil(MAX_RENEWAL_TICK_COUNT));
+            recipients.extend(renewals.drain(..count.min(renewals.len())));
+            *next_renewal_time = self.now + TICK_INTERVAL;
+        }
         if self.directives.recipients.is_empty() {
             return;
         }

@@ -32,7 +32,7 @@ struct Contact {
 pub(super) enum StatusKind {
     /// A newer one is known, or its process may have ended.
     Outdated,
-    /// It only shows that the worker still runs, or what it has attested.
+    /// See [`WorkerStatus::repeats`].
     Repeated,
     Changed,
     /// It is the first one of an incarnation.
@@ -92,10 +92,11 @@ impl Registry {
             }
             Some(old) => {
                 (contact.confirmed_claim, contact.restart_times) = (old.confirmed_claim, old.restart_times);
-                let WorkerStatus { sequence, send_time, stored_confirmed, .. } = contact.status;
-                let repeated = WorkerStatus { sequence, send_time, stored_confirmed, ..old.status };
-                let is_repeated = was_heard && contact.status == repeated;
-                if is_repeated { StatusKind::Repeated } else { StatusKind::Changed }
+                if was_heard && contact.status.repeats(&old.status) {
+                    StatusKind::Repeated
+                } else {
+                    StatusKind::Changed
+                }
             }
         };
         self.new_claims.insert(id, (contact.status.incarnation, contact.status.send_time));

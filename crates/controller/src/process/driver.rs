@@ -12,7 +12,7 @@ use metaroute_policy::{CancelOnDrop, Cancellation};
 use metaroute_protocol::{Bytes, ControllerMessage, Leadership, LogPosition, NetworkCache, Timestamp, WorkerMessage};
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{Notify, mpsc, oneshot},
     task::JoinSet,
     time::Instant,
 };
@@ -26,6 +26,13 @@ pub(super) enum Message {
     Request(Request, Client),
 }
 
+/// The queue of a [`Driver`].
+#[derive(Clone)]
+pub(super) struct Queue {
+    messages: mpsc::Sender<Message>,
+    wakeup: Arc<Notify>,
+}
+
 /// Where the progress and the response of a request go.
 pub(super) struct Client {
     caller: Caller,
@@ -35,9 +42,16 @@ pub(super) struct Client {
 impl Controller {
     /// Drops `message` unless this controller leads.
     pub(super) async fn send_to_driver(&self, message: Message) {
-        let queue = self.driver.borrow().clone();
-        if let Some(queue) = queue {
-            drop(queue.send(message).await);
+        self.queue_for_driver(message, true).await;
+    }
+
+    /// Unless it `is_urgent`, the message may wait for the next one that is, or for the leader's next tick. Waking the
+    /// leader's thread costs more than handling a heartbeat.
+    pub(super) async fn queue_for_driver(&self, message: Message, is_urgent: bool) {
+        let Some(Queue { messages, wakeup }) = self.driver.borrow().clone() else { return };
+        drop(messages.send(message).await);
+        if is_urgent || messages.capacity() < QUEUE_CAPACITY / 2 {
+            wakeup.notify_one();
         }
     }
 
@@ -132,19 +146,18 @@ impl Driver {
             environment: Arc::new(controller.clone()),
         };
         let mut leader = Leader::new(Duration::ZERO, options, position, state);
-        let (queue, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
-        controller.driver.send_replace(Some(queue));
+        let ((sender, mut receiver), wakeup) = (mpsc::channel(QUEUE_CAPACITY), Arc::new(Notify::new()));
+        controller.driver.send_replace(Some(Queue { messages: sender, wakeup: wakeup.clone() }));
         controller.list_recent_statuses().into_iter().for_each(|input| leader.handle_input(start.elapsed(), input));
         let mut messages = Vec::new();
         while controller.consensus.get_leadership() == (Leadership { leader: Some(controller.id), term }) {
             leader.poll_outputs(start.elapsed()).into_iter().for_each(|output| self.handle_output(output));
             tokio::select! {
-                _ = receiver.recv_many(&mut messages, QUEUE_CAPACITY) => {}
+                () = wakeup.notified() => {}
                 Some(Ok(input)) = self.tasks.join_next() => messages.extend(input.map(Message::Input)),
                 _ = applied.changed() => {}
                 () = tokio::time::sleep_until(start + leader.poll_timeout()) => {}
             }
-            // After a long step, workers whose statuses are still in the queue would look silent.
             messages.extend(std::iter::from_fn(|| receiver.try_recv().ok()).take(QUEUE_CAPACITY));
             let Applied { position, state } = applied.borrow_and_update().clone();
             self.resolutions.retain(|request_id, _| state.find_rollout(request_id).is_some());

@@ -40,7 +40,7 @@ use std::{
 };
 use tokio::{
     runtime::Handle,
-    sync::{mpsc, oneshot, watch},
+    sync::{oneshot, watch},
 };
 
 /// The stack of the main thread, on which the compiler's limits on nesting are tested.
@@ -57,7 +57,7 @@ struct Controller {
     admission: admission::Admission,
     workers: workers::WorkerLinks,
     /// The queue of the leader's driver. It is absent or closed while this controller does not lead.
-    driver: watch::Sender<Option<mpsc::Sender<driver::Message>>>,
+    driver: watch::Sender<Option<driver::Queue>>,
 }
 
 impl ReplicatedState for State {

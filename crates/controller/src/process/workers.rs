@@ -130,6 +130,7 @@ impl Controller {
         mut receiver: FrameReceiver,
         idle_since: watch::Sender<Option<Instant>>,
     ) -> io::Result<()> {
+        let mut previous_status = None;
         loop {
             idle_since.send_replace(Some(Instant::now()));
             let message = receiver.receive().await?;
@@ -142,7 +143,10 @@ impl Controller {
                     link.stopped_boot_ids.push(boot_id);
                 });
             }
+            let mut is_urgent = !matches!(&message, WorkerMessage::HeldJobs(held) if held.ids.is_empty());
             if let WorkerMessage::Status(status) = &message {
+                is_urgent = !status.has_quorum || !previous_status.as_deref().is_some_and(|old| status.repeats(old));
+                previous_status = Some(status.clone());
                 self.consensus.observe_worker(worker, status);
                 let is_consistent = !self.consensus.has_seen_lost_entry(worker);
                 let last_status = is_consistent.then(|| (Instant::now(), message.clone()));
@@ -152,7 +156,7 @@ impl Controller {
                     continue;
                 }
             }
-            self.send_to_driver(Message::Input(Input::Worker(worker, message))).await;
+            self.queue_for_driver(Message::Input(Input::Worker(worker, message)), is_urgent).await;
         }
     }
 }

@@ -151,6 +151,28 @@ fn two_safe_edits_whose_merge_is_unsafe_are_rejected() {
 }
 
 #[test]
+fn a_wrong_merge_refuses_a_verdict_although_its_dry_run_has_started() {
+    let cluster = start_cluster();
+    let policy = "let drained = [9::/16]\nlet preferred = [8::/16]\npolicy p = distance(max = 999) { originate 0\n\
+                  extend if prefix in drained then add 9 else if prefix in preferred then add 1 else add 2 }\n";
+    cluster.run_json(0, &[&"rollout", &cluster.write_file("p.mr", policy)]);
+    let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
+    ada.roll_out_edit(0, "9::/16", "9::/16, 2::/16");
+    edit_file(&bob.policy, "8::/16", "8::/16, 3::/16");
+    assert_eq!(bob.run_json(0, &[&"verify", &bob.policy])["merge_base_version"], 3);
+
+    edit_file(&bob.policy, "3::/16", "2:5::/32");
+    let invalid_assertions = cluster.write_file("invalid.txt", "reachable from name=no-such-router");
+    let commands: [Arguments; 2] =
+        [&[&"verify", &bob.policy], &[&"verify", &bob.policy, &"--assertions", &invalid_assertions]];
+    for command in commands {
+        let verdict = bob.run_json(1, command);
+        assert_eq!((&verdict["state"], &verdict["diff"]), (&json!("refused"), &Value::Null));
+        assert_contains(verdict["reason"].as_str().unwrap(), "version 4 by ada");
+    }
+}
+
+#[test]
 fn inventories_merge_and_roll_back() {
     let cluster = start_cluster();
     let [ada, bob] = ["ada", "bob"].map(|name| Engineer::new(&cluster, name));
