@@ -9,7 +9,7 @@ use crate::simd::iterate_lanes;
 use crate::table::{FIRST_ARC_SLOT, TableFormat};
 use crate::translation::Translation;
 use crate::{Classes, Model, Selection};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use metaroute_network::{ArcId, DestinationId, RouterId};
 use std::{ops::Range, sync::Arc};
 
@@ -76,23 +76,22 @@ impl Graph {
         Self::build_full(model, schedule, Arc::default())
     }
 
-    /// Returns this full graph of `old` as one of `model`, unless the networks, the layouts, the usable arcs or many
+    /// Returns this full graph of `old` as one of `model`, unless the topologies, the layouts, the usable arcs or many
     /// extensions differ.
     pub(crate) fn apply_extensions(&self, old: &Model, model: &Model) -> Option<Self> {
-        let network = model.network();
-        let mut graph = (old.network().shares_state_with(network)
-            && old.layout == model.layout
-            && self.format.bundles.is_multipath == model.multipath().is_some())
-        .then(|| self.clone())?;
-        // Otherwise equal ids may stand for different instructions.
-        let has_same_ids = model.extensions.code.starts_with(&old.extensions.code);
+        let (network, replaced_arcs) = (model.network(), model.extensions.find_replaced_arcs(&old.extensions));
+        let is_similar = old.network().has_same_live_topology(network)
+            && (replaced_arcs.is_some() || old.layout == model.layout)
+            && self.format.bundles.is_multipath == model.multipath().is_some();
+        let mut graph = is_similar.then(|| self.clone())?;
         let is_changed = |&arc: &ArcId| {
-            let has_other_prefilter = !has_same_ids && self.prefilters.has_other_prefilter(old, model, arc);
-            let [old, new] = [old, model]
+            let [old_edge, edge] = [old, model]
                 .map(|model| (model.get_extension(arc), model.extensions.get_insertion(arc), model.get_operands(arc)));
-            old != new || has_other_prefilter
+            // In models that were lowered separately, equal ids may stand for different instructions.
+            old_edge != edge || self.prefilters.has_other_prefilter(old, model, arc)
         };
-        for (count, arc) in network.list_arcs().filter(is_changed).enumerate() {
+        let arcs = replaced_arcs.map_or(Either::Left(network.list_arcs()), |arcs| Either::Right(arcs.iter().copied()));
+        for (count, arc) in arcs.filter(is_changed).enumerate() {
             let is_closed = [old, model].iter().any(|model| model.get_extension(arc) == Extensions::CLOSED);
             if is_closed || count > network.arc_count() / MAX_RELOADED_FRACTION {
                 return None;

@@ -5,9 +5,10 @@ use crate::compile::{ExtensionId, Extensions, Functions, Layout};
 use crate::difference::ArcDifferenceCache;
 use crate::graph::Graph;
 use crate::translation::Translation;
-use metaroute_network::{ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination};
-use metaroute_policy::ir::{CompiledPolicy, Member, ProgramDifference, Rank, Translator};
-use metaroute_policy::{Context, Fact, Multipath, Operand, Policy, Program, Value};
+use itertools::Itertools;
+use metaroute_network::{ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination, RouterId};
+use metaroute_policy::ir::{CompiledPolicy, Member, ProgramDifference, Rank, SiteTable, Translator};
+use metaroute_policy::{Context, Fact, Multipath, Operand, Policy, Program, Scope, Value};
 use std::sync::{Arc, OnceLock};
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
@@ -40,6 +41,8 @@ pub(crate) struct Change<'a> {
     pub(crate) programs: Arc<ProgramDifference>,
     /// Whether the arcs and their attributes are known to be the same.
     pub(crate) has_same_arc_values: bool,
+    /// For each new arc, whether an attribute that the old policy reads may differ.
+    changed_inputs: OnceLock<Vec<bool>>,
 }
 
 impl Model {
@@ -66,13 +69,7 @@ impl Model {
             Some(Change::new(base, &bound, translation, programs.into()))
         });
         let functions = Functions::new(&bound, change.as_ref());
-        let layout = match change
-            .as_ref()
-            .filter(|change| change.has_same_arc_values && functions.has_same_usage(&change.old.functions))
-        {
-            Some(change) => change.old.layout.clone(),
-            None => Layout::new(bound.translator.list_registers(), &bound.network, &functions),
-        };
+        let layout = Layout::new(bound.translator.list_registers(), &bound.network, &functions, change.as_ref());
         let extensions = Extensions::build(&functions, &layout, change.as_ref());
         let multipath = bound.policy.declarations().multipath;
         Ok(Self {
@@ -197,6 +194,33 @@ impl BoundPolicy {
     }
 }
 
+impl SiteTable for BoundPolicy {
+    type Site = ArcId;
+
+    fn list_sites(&self) -> Vec<ArcId> {
+        self.network.list_arcs().collect()
+    }
+
+    fn find_sites(&self, operand: Operand, values: &[Value]) -> Vec<ArcId> {
+        let column = self.bindings.get_column(operand.get_attribute().expect("the operand is an attribute"));
+        let indexes = match *values {
+            [expected] => column.iter().positions(|&value| value == expected).collect_vec(),
+            _ => column.iter().positions(|value| values.binary_search(value).is_ok()).collect(),
+        };
+        let arcs = indexes.iter().flat_map(|&index| self.network.get_incoming_arcs(RouterId::from_index(index)));
+        match operand {
+            Operand::Link(_) => indexes.iter().copied().map(ArcId::from_index).collect(),
+            Operand::Router(_) => arcs.copied().collect(),
+            _ => arcs.map(|arc| arc.reverse()).collect(),
+        }
+    }
+
+    #[inline]
+    fn read_site(&self, arc: ArcId) -> impl Fn(Operand) -> Value {
+        self.read_arc(arc)
+    }
+}
+
 impl<'a> Change<'a> {
     pub(crate) fn new(
         old: &'a Model,
@@ -208,7 +232,7 @@ impl<'a> Change<'a> {
             && new.policy.has_normal_symbols()
             && old.network().shares_attributes_with(&new.network)
             && old.bindings().has_same_closed_sessions(&new.bindings);
-        Self { old, new, translation, programs, has_same_arc_values }
+        Self { old, new, translation, programs, has_same_arc_values, changed_inputs: OnceLock::new() }
     }
 
     /// Whether the guard of `part` covers all differences between an old arc and a new one.
@@ -216,7 +240,42 @@ impl<'a> Change<'a> {
     pub(crate) fn has_same_inputs(&self, part: usize, [old_arc, arc]: [ArcId; 2]) -> bool {
         let (old, new) = (&self.old.bound, self.new);
         self.has_same_arc_values
+            || !self.changed_inputs.get_or_init(|| self.find_changed_inputs())[arc.index()]
             || self.programs.parts[part]
                 .has_same_inputs((&old.translator, &old.read_arc(old_arc)), (&new.translator, &new.read_arc(arc)))
+    }
+
+    /// Compares each column once.
+    fn find_changed_inputs(&self) -> Vec<bool> {
+        let (old, new, network) = (&self.old.bound, self.new, &self.new.network);
+        let (mut arcs, mut routers) = (vec![false; network.arc_count()], vec![false; network.router_count()]);
+        let inputs = self.programs.parts.iter().flat_map(|guard| guard.inputs());
+        let columns = inputs.filter_map(|[old, new]| Some((old.get_attribute()?, new.get_attribute()?))).unique();
+        for (old_id, id) in columns {
+            let (old_column, column) = (old.bindings.get_column(old_id), new.bindings.get_column(id));
+            let differs = |old_index: usize, index: usize| {
+                old.translator.convert_value(old_id, old_column[old_index])
+                    != new.translator.convert_value(id, column[index])
+            };
+            if new.policy.declarations().attributes[id].scope == Scope::Link {
+                for (arc, is_changed) in network.list_arcs().zip(&mut arcs) {
+                    *is_changed |=
+                        self.translation.find_old_arc(arc).is_none_or(|old| differs(old.index(), arc.index()));
+                }
+            } else {
+                for old_router in old.network.list_routers() {
+                    let Some(router) = self.translation.find_new_router(old_router) else { continue };
+                    routers[router.index()] |= differs(old_router.index(), router.index());
+                }
+            }
+        }
+        for &arc in routers
+            .iter()
+            .positions(|&is_changed| is_changed)
+            .flat_map(|index| network.get_incoming_arcs(RouterId::from_index(index)))
+        {
+            (arcs[arc.index()], arcs[arc.reverse().index()]) = (true, true);
+        }
+        arcs
     }
 }

@@ -28,7 +28,7 @@ impl Simulation {
         let old_model = self.model();
         let translation = Translation::new(old_model.network(), model.network());
         let has_same_policy = old_model.compiled_policy() == model.compiled_policy();
-        let is_rollout = !has_same_policy || !translation.is_identity();
+        let is_rollout = !has_same_policy || !old_model.network().shares_inventory_with(model.network());
         let graph = self.derive_graph(&model, &translation);
         let find_old_class = |destination| self.get_class(translation.find_old_destination(destination)?);
         let classes = Classes::derive(&model, &graph, destinations, old_model, &self.classes, find_old_class);

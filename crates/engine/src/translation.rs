@@ -50,15 +50,15 @@ impl<'a> Translation<'a> {
     }
 
     /// Converts `values`, which has `width` entries for each old arc, to the new arcs. An added arc gets the default.
-    pub(crate) fn translate_arc_values<T: Copy + Default>(&self, values: &[T], width: usize) -> Vec<T> {
-        let Some(maps) = &self.maps else { return values.to_vec() };
+    pub(crate) fn translate_arc_values<T: Copy + Default>(&self, values: &Arc<[T]>, width: usize) -> Arc<[T]> {
+        let Some(maps) = &self.maps else { return values.clone() };
         let mut result = vec![T::default(); maps.arcs.len() * width];
         for (entries, old_arc) in result.chunks_mut(width).zip(&maps.arcs) {
             if let Some(old_arc) = *old_arc {
                 entries.copy_from_slice(&values[old_arc.index() * width..][..width]);
             }
         }
-        result
+        result.into()
     }
 
     /// Returns the slot of `old_arc` in the new network, unless it has been removed or the topology is the same.

@@ -109,9 +109,12 @@ impl Network {
             let (old, bindings) = base?;
             let id = old.attributes.iter().position(|other| has_same_values((old, other), (program, attribute)))?;
             // A column that is missing needs its warning.
-            Some(bindings.values[id].clone()).filter(|column| column.iter().any(|&value| value != ABSENT))
+            let is_missing =
+                attribute.source == AttributeSource::Cell && bindings.values[id].iter().all(|&value| value == ABSENT);
+            (!is_missing).then(|| bindings.values[id].clone())
         };
         let shared: Vec<_> = program.attributes.iter().map(find_column).collect();
+        let mut symbol_ids = base.map_or(Vec::new(), |(_, bindings)| vec![None; bindings.symbols.len()]);
         let mut values: Vec<_> = shared.iter().cloned().map(Option::unwrap_or_default).collect();
         let (profiles, profile_count) = (self.list_origin_profiles(), self.origins.attributes.profile_count());
         for (scope, table, profiles) in [
@@ -120,11 +123,18 @@ impl Network {
             (Scope::Origin, &self.origins.attributes, &profiles),
         ] {
             for (id, attribute) in program.attributes.iter().enumerate() {
-                let Some(name) = attribute.get_column().filter(|_| attribute.scope == scope && shared[id].is_none())
-                else {
-                    continue;
+                let Some(name) = attribute.get_column().filter(|_| attribute.scope == scope) else { continue };
+                let columns = match base.filter(|_| shared[id].is_some()) {
+                    None => binder.bind_column(attribute, name, table, profiles)?,
+                    Some(_) if !matches!(attribute.domain, Domain::Symbol { .. }) => continue,
+                    Some((_, old)) => {
+                        let rows = (0..)
+                            .zip(profiles.iter())
+                            .map(|(row, &profile)| if scope == Scope::Origin { profile as usize } else { row });
+                        binder.renumber_columns(attribute, (&values[id..], rows), (&old.symbols, &mut symbol_ids))
+                    }
                 };
-                for (id, mut column) in (id..).zip(binder.bind_column(attribute, name, table, profiles)?) {
+                for (id, mut column) in (id..).zip(columns) {
                     if scope == Scope::Origin {
                         let placeholder =
                             column.first().copied().unwrap_or_else(|| binder.create_placeholder(&attribute.domain));
@@ -187,17 +197,26 @@ fn has_same_names(old: &Program, new: &Program) -> bool {
     old.symbols == new.symbols && old.attributes.iter().map(remove_spans).eq(new.attributes.iter().map(remove_spans))
 }
 
-/// Whether two declarations give each cell the same value. That of a symbol depends on the whole program.
+/// Whether two declarations give each cell the same value, or the same symbol with another number.
 fn has_same_values((old_program, old): (&Program, &Attribute), (program, new): (&Program, &Attribute)) -> bool {
     (old.scope, &old.name, &old.domain, old.is_optional) == (new.scope, &new.name, &new.domain, new.is_optional)
-        && (&old.source, &new.source) == (&AttributeSource::Cell, &AttributeSource::Cell)
+        && old.source == new.source
+        && matches!(new.source, AttributeSource::Cell | AttributeSource::Item { .. })
         && match &new.domain {
             Domain::Integer { .. } => true,
             Domain::Enum(values) => {
                 values.iter().all(|&value| old_program.symbols[value as usize] == program.symbols[value as usize])
             }
-            Domain::Symbol { .. } => false,
+            // Another spelling can stand for the text of a cell.
+            Domain::Symbol { .. } => {
+                [old_program, program].iter().all(|program| program.symbols.iter().all(|symbol| symbol.is_ascii()))
+            }
         }
+}
+
+/// Returns the number of attributes that the column of `attribute` has.
+fn count_items(attribute: &Attribute) -> usize {
+    if let AttributeSource::Item { count, .. } = attribute.source { count } else { 1 }
 }
 
 struct Binder<'a> {
@@ -218,7 +237,7 @@ impl Binder<'_> {
         table: &Attributes,
         profiles: &[ProfileId],
     ) -> Result<Vec<Vec<Value>>, NetworkError> {
-        let count = if let AttributeSource::Item { count, .. } = attribute.source { count } else { 1 };
+        let count = count_items(attribute);
         let column = match table.require_column(name) {
             Ok(column) => column,
             Err(_) if profiles.is_empty() => return Ok(vec![Vec::new(); count]),
@@ -252,13 +271,38 @@ impl Binder<'_> {
             };
             columns.iter_mut().zip(&cell_values[offset..]).for_each(|(column, &value)| column.push(value));
         }
-        for &(symbol, span) in
-            attribute.quoted_symbols.iter().filter(|&&(symbol, _)| !symbols.contains(&(symbol as u32)))
-        {
-            let message = format!("the network has no {attribute} {:?}", program.symbols[symbol as usize]);
+        self.report_missing_symbols(attribute, |symbol| symbols.contains(&(symbol as u32)));
+        Ok(columns)
+    }
+
+    /// Returns the result of [`Self::bind_column`] from the `rows` of the columns that another program has bound, which start
+    /// with that of `attribute`. `ids` has the new number of each of the `old_symbols` that has been seen.
+    fn renumber_columns(
+        &mut self,
+        attribute: &Attribute,
+        (old_columns, rows): (&[Arc<[Value]>], impl Iterator<Item = usize>),
+        (old_symbols, ids): (&[String], &mut [Option<u32>]),
+    ) -> Vec<Vec<Value>> {
+        let mut columns =
+            (0..count_items(attribute)).map(|_| Vec::with_capacity(old_columns[0].len())).collect::<Vec<_>>();
+        let mut is_used = vec![false; self.program.symbols.len()];
+        for row in rows {
+            for (column, old_column) in columns.iter_mut().zip(old_columns) {
+                let old = Some(old_column[row]).filter(|&old| old != ABSENT).map(|old| old as usize);
+                let id = old.map(|old| *ids[old].get_or_insert_with(|| self.intern_symbol(&old_symbols[old])));
+                id.and_then(|id| is_used.get_mut(id as usize)).into_iter().for_each(|is_used| *is_used = true);
+                column.push(id.map_or(ABSENT, Value::from));
+            }
+        }
+        self.report_missing_symbols(attribute, |symbol| is_used[symbol as usize]);
+        columns
+    }
+
+    fn report_missing_symbols(&mut self, attribute: &Attribute, is_used: impl Fn(Value) -> bool) {
+        for &(symbol, span) in attribute.quoted_symbols.iter().filter(|&&(symbol, _)| !is_used(symbol)) {
+            let message = format!("the network has no {attribute} {:?}", self.program.symbols[symbol as usize]);
             self.warnings.push(Diagnostic::warning(span, message));
         }
-        Ok(columns)
     }
 
     fn intern_symbol(&mut self, text: &str) -> u32 {

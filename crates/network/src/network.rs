@@ -250,6 +250,19 @@ impl Network {
             && self.faults.shares_value_with(&other.faults)
     }
 
+    /// Whether both are states of one inventory, apart from demands.
+    pub fn shares_inventory_with(&self, other: &Self) -> bool {
+        self.without_events().shares_attributes_with(&other.without_events())
+    }
+
+    /// Whether both have the same routers and links, and the same of those are up.
+    pub fn has_same_live_topology(&self, other: &Self) -> bool {
+        self.shares_state_with(other)
+            || (self.has_same_topology(other)
+                && self.list_routers().all(|router| self.is_router_live(router) == other.is_router_live(router))
+                && self.list_forward_arcs().all(|arc| self.is_arc_up(arc) == other.is_arc_up(arc)))
+    }
+
     /// As [`Self::shares_state_with`], but failures and demands may differ.
     pub fn shares_attributes_with(&self, other: &Self) -> bool {
         let Self { routers, graph, arcs, prefixes, origins, faults: _, demands: _ } = self;

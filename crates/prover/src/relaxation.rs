@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use foldhash::HashSet;
 use itertools::Itertools;
-use metaroute_policy::{Action, ComponentId, Condition, Context, Operand, Operation, Program, Value, Weight};
+use metaroute_policy::{Action, ComponentId, Condition, Context, Operand, Operation, Program, Source, Value, Weight};
 
 use crate::summary::{Effect, Guard, Summarizer, Summary, reads_components};
 use crate::violation::Property;
@@ -70,7 +70,7 @@ impl Selection {
             .iter()
             .positions(|&is_included| is_included)
             .map(|index| &reduced.denials[index].condition)
-            .filter(|condition| !self.is_oversized(condition))
+            .filter(|condition| !self.is_oversized(program, condition))
             .collect_vec();
         let mut relaxation = Relaxation {
             actions: Vec::new(),
@@ -86,8 +86,8 @@ impl Selection {
         relaxation
     }
 
-    fn is_oversized(&self, condition: &Condition) -> bool {
-        count_nodes(condition) > self.rule_limit.saturating_mul(CONDITION_SIZE_PER_RULE)
+    fn is_oversized(&self, program: &Program, condition: &Condition) -> bool {
+        count_nodes(program, condition) > self.rule_limit.saturating_mul(CONDITION_SIZE_PER_RULE)
     }
 
     /// Whether each rule of a list is included.
@@ -173,7 +173,7 @@ impl Relaxer<'_> {
     }
 
     fn relax_rule<'a>(&mut self, test: Test<'a>, action: &'a Action, guard: Guard) -> (Test<'a>, RelaxedAction<'a>) {
-        let is_oversized = matches!(test, Test::Condition(condition) if self.selection.is_oversized(condition));
+        let is_oversized = matches!(test, Test::Condition(condition) if self.selection.is_oversized(self.summarizer.program, condition));
         *self.omitted_count += usize::from(is_oversized);
         (if is_oversized { Test::Omitted } else { test }, self.relax_action(action, guard))
     }
@@ -211,10 +211,13 @@ impl Relaxer<'_> {
     }
 }
 
-fn count_nodes(condition: &Condition) -> usize {
+fn count_nodes(program: &Program, condition: &Condition) -> usize {
     1 + match condition {
-        Condition::Not(operand) => count_nodes(operand),
-        Condition::All(operands) | Condition::Any(operands) => operands.iter().map(count_nodes).sum(),
+        Condition::Not(operand) => count_nodes(program, operand),
+        Condition::All(operands) | Condition::Any(operands) => {
+            operands.iter().map(|operand| count_nodes(program, operand)).sum()
+        }
+        &Condition::Authorizes(table, Source::Route(_)) => program.prefix_lists[table].ranges().len(),
         _ => 0,
     }
 }

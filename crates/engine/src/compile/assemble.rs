@@ -63,7 +63,7 @@ impl Assembler<'_> {
             return instruction;
         }
         let key = compute_fingerprint(step);
-        if let Some(&call) = self.code.calls.get(&key) {
+        if let Some(call) = self.code.calls.get(key) {
             return call;
         }
         let call = self.build_routine(step).and_then(|routine| self.store_routine(routine));
@@ -71,7 +71,7 @@ impl Assembler<'_> {
             Step::Prohibit(test) if !test.reads_offer() => Instruction::ProhibitTest(self.code.store_step(step)),
             _ => Instruction::Run(self.code.store_step(step)),
         });
-        *self.code.calls.entry(key).or_insert(call)
+        self.code.calls.insert(key, call)
     }
 
     fn find_simple_instruction(&self, step: &Step) -> Option<Instruction> {

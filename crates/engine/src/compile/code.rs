@@ -4,12 +4,11 @@
 //! a compound step is a *routine* in the same array, stored once. The routines that only one arc has thus lie just before
 //! its extension, and one prefetch loads them all. See `journal/wide-routes.md` and `journal/stepped-edges.md`.
 
+use super::layered_map::LayeredMap;
 use super::set_table::{MemberIndex, SetId};
 use super::{ShortBits, Stage, Step};
 use crate::IndexSet;
-use foldhash::HashMap;
-use itertools::Itertools;
-use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
+use metaroute_policy::ir::compute_fingerprint;
 use std::{ops::Range, sync::Arc};
 
 /// Identifies the steps of an arc: the index of their header in [`Code`].
@@ -116,10 +115,10 @@ pub(crate) struct Code {
     pub(crate) instructions: Vec<Instruction>,
     pub(crate) steps: Vec<Arc<Step>>,
     pub(crate) set_recipes: IndexSet<SetRecipe>,
-    step_indexes: HashMap<Fingerprint, u32>,
+    step_indexes: LayeredMap<u32>,
     /// The instruction for each compound step.
-    pub(super) calls: HashMap<Fingerprint, Instruction>,
-    extension_ids: HashMap<Fingerprint, ExtensionId>,
+    pub(super) calls: LayeredMap<Instruction>,
+    pub(super) extension_ids: LayeredMap<ExtensionId>,
     /// The index after the last extension.
     extension_end: usize,
 }
@@ -142,38 +141,33 @@ impl Clone for Code {
 }
 
 impl Code {
-    /// Whether each extension of `other` has the same id and the same instructions here.
-    pub(crate) fn starts_with(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other)
-            || (self.steps.len() >= other.steps.len()
-                && self.steps.iter().zip(&other.steps).all(|(step, other)| Arc::ptr_eq(step, other))
-                && self.instructions.starts_with(&other.instructions))
+    /// Makes a clone cheaper.
+    pub(super) fn share_maps(&mut self) {
+        self.step_indexes.share_entries(|_| true);
+        self.calls.share_entries(|_| true);
+        self.extension_ids.share_entries(|_| true);
     }
 
     pub(super) fn store_step(&mut self, step: &Step) -> u32 {
-        *self.step_indexes.entry(compute_fingerprint(step)).or_insert_with(|| {
+        let key = compute_fingerprint(step);
+        self.step_indexes.get(key).unwrap_or_else(|| {
             self.steps.push(Arc::new(step.clone()));
-            self.steps.len() as u32 - 1
+            self.step_indexes.insert(key, self.steps.len() as u32 - 1)
         })
     }
 
     /// Moves the filters to the front, so that a prohibited route is not copied, and arcs share what follows.
-    pub(super) fn intern_extension(&mut self, instructions: &[Instruction], has_insertion: bool) -> ExtensionId {
-        *self.extension_ids.entry(compute_fingerprint(&(instructions, has_insertion))).or_insert_with(|| {
-            let id = self.instructions.len();
-            let has_effect = |instruction: &&Instruction| {
-                !matches!(instruction, Instruction::Update { bits, addend: 0 } if bits.expand().mask == 0)
-            };
-            let (filters, others) = instructions.iter().filter(has_effect).tee();
-            self.instructions.push(Instruction::ProhibitPassed);
-            self.instructions.extend(filters.filter(|instruction| instruction.is_filter()));
-            self.instructions.extend(others.filter(|instruction| !instruction.is_filter()));
-            let routine_length = (id - self.extension_end).try_into().unwrap_or(0);
-            self.extension_end = self.instructions.len();
-            let length = (self.extension_end - id - 1) as u32;
-            self.instructions[id] = Instruction::Header { has_insertion, routine_length, length };
-            id as ExtensionId
-        })
+    pub(super) fn push_extension(&mut self, instructions: &[Instruction], has_insertion: bool) -> ExtensionId {
+        let id = self.instructions.len();
+        let has_effect = |instruction: &&Instruction| !matches!(instruction, Instruction::Update { bits, addend: 0 } if bits.expand().mask == 0);
+        self.instructions.push(Instruction::ProhibitPassed);
+        self.instructions.extend(instructions.iter().filter(|instruction| instruction.is_filter()));
+        self.instructions.extend(instructions.iter().filter(has_effect).filter(|instruction| !instruction.is_filter()));
+        let routine_length = (id - self.extension_end).try_into().unwrap_or(0);
+        self.extension_end = self.instructions.len();
+        let length = (self.extension_end - id - 1) as u32;
+        self.instructions[id] = Instruction::Header { has_insertion, routine_length, length };
+        id as ExtensionId
     }
 
     /// Returns the instructions of `extension`, and whether its arcs have an insertion.

@@ -5,8 +5,9 @@ use super::set_table::MemberIndex;
 use super::steps::Bits;
 use super::usage::Usage;
 use itertools::Itertools;
+use metaroute_policy::AbsentRank;
 use metaroute_policy::ir::{Member, OriginRange, Rank, Register};
-use metaroute_policy::{AbsentRank, MemberPattern};
+use std::sync::Arc;
 
 /// Where one register is stored, and its codes, of which a smaller one is better.
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -25,9 +26,7 @@ pub(super) struct Field {
     pub(super) has_lower_bound: bool,
     /// Unless it is empty, only these ranks have a code. It is sorted.
     pub(super) dictionary: Vec<Rank>,
-    /// The members that a route carries, sorted.
-    pub(super) members: Vec<Member>,
-    pub(super) tested_patterns: Vec<MemberPattern>,
+    pub(super) members: Arc<Members>,
     pub(super) set: SetEncoding,
 }
 
@@ -48,7 +47,7 @@ impl Default for SetEncoding {
 
 impl Field {
     /// Returns the field of `register`, without its position.
-    pub(super) fn new(register: Register, usage: &Usage, members: &Members, dictionary: Vec<Rank>) -> Self {
+    pub(super) fn new(register: Register, usage: &Usage, members: &Arc<Members>, dictionary: Vec<Rank>) -> Self {
         let max_rank = register.max_rank.unwrap_or(members.max_cost);
         let code_span = (dictionary.len() as u64).checked_sub(1).unwrap_or(max_rank);
         let min_worst_code = code_span + u64::from(register.absent == Some(AbsentRank::Best));
@@ -65,8 +64,7 @@ impl Field {
             carry,
             has_lower_bound: usage.has_lower_bound,
             dictionary,
-            members: members.tracked.clone(),
-            tested_patterns: members.tested_patterns.clone(),
+            members: members.clone(),
             ..Self::default()
         }
     }
@@ -98,7 +96,13 @@ impl Field {
 
     /// Returns the index of `member`, unless no route carries it.
     pub(super) fn find_member(&self, member: &Member) -> Option<MemberIndex> {
-        self.members.binary_search(member).ok().map(|index| index as MemberIndex)
+        self.members.tracked.find_member(member)
+    }
+
+    /// Whether both differ at most in the members of an interned set.
+    pub(super) fn has_same_bits(&self, other: &Self) -> bool {
+        (matches!(self.set, SetEncoding::Interned(_)) || self.members.tracked == other.members.tracked)
+            && Self { members: other.members.clone(), ..self.clone() } == *other
     }
 }
 

@@ -2,12 +2,15 @@
 
 use super::members::MIN_REDUNDANT_COUNT;
 use super::usage::{CountedUsage, Usage};
+use super::{Leaf, StatementSearch};
 use crate::IndexSet;
 use crate::model::{BoundPolicy, Change};
 use crate::translation::Translation;
+use foldhash::HashSet;
 use itertools::{Itertools, izip};
 use metaroute_network::ArcId;
-use metaroute_policy::ir::{OriginRange, Part, Shared, Specializer, Statement};
+use metaroute_policy::MemberPattern;
+use metaroute_policy::ir::{Member, OriginRange, Part, Predicate, Shared, Specializer, Statement, Update};
 use rayon::prelude::*;
 use std::sync::Arc;
 
@@ -56,14 +59,53 @@ impl Functions {
         }
     }
 
-    /// Whether both are known to have the same [`super::Layout`], for the same registers and arcs.
-    pub(crate) fn has_same_usage(&self, old: &Self) -> bool {
-        let has_same_part = |(new, old): (&Arc<PartTable>, _)| {
-            Arc::ptr_eq(new, old)
+    /// Returns for each register whether its [`super::members::Members`] may differ from the old ones.
+    pub(super) fn find_changed_registers(&self, change: &Change) -> Vec<bool> {
+        let old = &change.old.functions;
+        let has_same_part = |new: &Arc<PartTable>, old| {
+            (Arc::ptr_eq(new, old) && change.translation.is_identity())
                 || (Arc::ptr_eq(&new.usage, &old.usage) && new.usage.excluded.len() < MIN_REDUNDANT_COUNT)
         };
-        self.parts.iter().zip(&old.parts).all(has_same_part)
-            && self.origin_ranges.iter().zip(&old.origin_ranges).all(|(new, old)| Arc::ptr_eq(new, old))
+        let mut is_changed = izip!(&self.parts, &old.parts, &self.origin_ranges, &old.origin_ranges)
+            .map(|(part, old_part, range, old_range)| !has_same_part(part, old_part) || !Arc::ptr_eq(range, old_range))
+            .collect_vec();
+        for (new, old) in self.parts.iter().zip(&old.parts).filter(|(new, old)| !Arc::ptr_eq(&new.usage, &old.usage)) {
+            new.usage.list_retested_registers(&old.usage).for_each(|register| is_changed[register] = true);
+        }
+        is_changed
+    }
+
+    /// Returns the arcs whose statements name or match one of `members`, which has a set for each register.
+    pub(super) fn list_member_arcs(&self, members: &[HashSet<&Member>]) -> Vec<ArcId> {
+        let matches_member = |register: usize, pattern: &MemberPattern| {
+            members[register].iter().any(|member| member.matches_pattern(pattern))
+        };
+        let mut arcs = Vec::new();
+        for (index, part) in
+            self.parts.iter().enumerate().filter(|(index, part)| part.usage.uses_members(*index, members))
+        {
+            let mut search = StatementSearch::new(|leaf| {
+                let is_found = match leaf {
+                    Leaf::Predicate(Predicate::Has { register, member }) => members[*register].contains(member),
+                    Leaf::Predicate(Predicate::HasMatch { register, pattern }) => matches_member(*register, pattern),
+                    Leaf::Statement(Statement::Assign { members: assigned, .. }) => {
+                        assigned.iter().any(|member| members[index].contains(member))
+                    }
+                    Leaf::Statement(Statement::Update(
+                        Update::Insert { member, .. } | Update::Remove { member, .. } | Update::Exclude(member),
+                    )) => members[index].contains(member),
+                    Leaf::Statement(Statement::Update(Update::RemoveMatching(pattern))) => {
+                        matches_member(index, pattern)
+                    }
+                    _ => false,
+                };
+                is_found.then_some(0)
+            });
+            let is_found =
+                part.statements.iter().map(|statement| !search.find_classes(statement).is_empty()).collect_vec();
+            arcs.extend(part.ids.iter().positions(|&id| is_found[id as usize]).map(ArcId::from_index));
+        }
+        arcs
     }
 
     /// Returns the arcs that are new or that have another statement than in `old`, in ascending order.
@@ -124,8 +166,7 @@ impl PartTable {
     fn translate_ids(&self, change: &Change, part: usize) -> (Vec<u32>, Vec<ArcId>) {
         let (policy, guard) = (change.new, &change.programs.parts[part]);
         let arcs = policy.network.list_arcs();
-        let mut outdated_arcs = if guard.is_false() { Vec::new() } else { arcs.clone().collect() };
-        guard.retain_sites(&policy.translator, &mut outdated_arcs, |arc| policy.read_arc(arc));
+        let mut outdated_arcs = guard.select_sites(&policy.translator, policy);
         if change.has_same_arc_values {
             return (self.ids.clone(), outdated_arcs);
         }

@@ -9,11 +9,14 @@ use super::functions::Functions;
 use super::members::Members;
 use super::{Bits, SetTable};
 use crate::LANE_COUNT;
+use crate::model::Change;
 use crate::table::FIRST_ARC_SLOT;
+use foldhash::HashSet;
 use itertools::{Itertools, izip};
 use metaroute_network::Network;
 use metaroute_policy::ir::{Member, Rank, Register};
 use metaroute_policy::limits::MAX_COMPONENT_COUNT;
+use std::sync::Arc;
 
 /// Each field fits a word, and the slot may need another.
 pub(crate) const MAX_KEY_WORD_COUNT: usize = MAX_COMPONENT_COUNT + 1;
@@ -21,9 +24,6 @@ const KEY_BITS: u32 = 62;
 const SET_ID_BITS: usize = 32;
 /// The value of each key word when there is no route. It ranks after every route.
 pub(crate) const PROHIBITED_KEY: u64 = 1 << KEY_BITS;
-/// A set is interned if it has more members than these: one that no link changes, that few do, and that most do. A change
-/// of an interned set takes a hash lookup for each lane.
-const MAX_BITSET_SIZES: [usize; 3] = [8, 64, 256];
 /// A [`SetTable`] has an entry for each member, even in a small shard.
 const SET_TABLE_BYTES_PER_MEMBER: usize = 8;
 /// A set takes about 32 bytes, and several routes share it.
@@ -56,8 +56,19 @@ pub(crate) struct KeyMasks {
 }
 
 impl Layout {
-    pub(crate) fn new(registers: Vec<Register>, network: &Network, functions: &Functions) -> Self {
-        let members = (0..registers.len()).map(|id| Members::new(id, network, functions)).collect_vec();
+    /// `change` only saves time.
+    pub(crate) fn new(
+        registers: Vec<Register>,
+        network: &Network,
+        functions: &Functions,
+        change: Option<&Change>,
+    ) -> Self {
+        let is_changed = change.map(|change| functions.find_changed_registers(change));
+        let load_members = |id: usize| match change.zip(is_changed.as_ref()) {
+            Some((change, is_changed)) if !is_changed[id] => change.old.layout.fields[id].members.clone(),
+            _ => Arc::new(Members::new(id, network, functions)),
+        };
+        let members = (0..registers.len()).map(load_members).collect_vec();
         let routers = network.list_routers();
         let max_degree = routers.map(|router| network.get_incoming_arcs(router).len()).max().unwrap_or(0);
         let build_keys = |is_compressed| {
@@ -113,12 +124,9 @@ impl Layout {
         }
     }
 
-    fn pack_sets(&mut self, members: &[Members], functions: &Functions, router_count: usize) {
-        let fits_one_word = members.iter().map(|members| members.tracked.len()).sum::<usize>() <= 64;
-        let is_interned = |members: &Members| {
-            let max_bitset_size = MAX_BITSET_SIZES[usize::from(members.is_dynamic) + usize::from(members.is_path)];
-            !fits_one_word && members.tracked.len() > max_bitset_size
-        };
+    fn pack_sets(&mut self, members: &[Arc<Members>], functions: &Functions, router_count: usize) {
+        let fits_one_word = members.iter().map(|members| members.tracked.index_count()).sum::<usize>() <= 64;
+        let is_interned = |members: &Arc<Members>| !fits_one_word && members.is_large;
         // Unless links change sets, the table of a block has only constants and originations, with an id for each member.
         let mut max_id = 0;
         for register in members.iter().positions(is_interned) {
@@ -137,7 +145,7 @@ impl Layout {
         for (field, members) in self.fields.iter_mut().zip(members) {
             if !is_interned(members) {
                 field.set = SetEncoding::Bitset(bit_index);
-                bit_index += field.members.len();
+                bit_index += members.tracked.index_count();
                 continue;
             }
             if bit_index % 64 + min_id_bit_count > 64 {
@@ -161,13 +169,26 @@ impl Layout {
         masks
     }
 
+    /// Returns for each register the members that have another index in `old`, or that only one layout has. Returns `None` if the
+    /// layouts differ in more than the members of interned sets.
+    pub(super) fn list_renumbered_members<'a>(&'a self, old: &'a Self) -> Option<Vec<HashSet<&'a Member>>> {
+        let fields = self.fields.iter().zip(&old.fields);
+        let has_same_bits = Self { fields: old.fields.clone(), ..self.clone() } == *old
+            && fields.clone().all(|(field, old)| field.has_same_bits(old));
+        let list_members = |(field, old): (&'a Field, &'a Field)| match Arc::ptr_eq(&field.members, &old.members) {
+            true => HashSet::default(),
+            false => field.members.tracked.list_differences(&old.members.tracked).collect(),
+        };
+        has_same_bits.then(|| fields.map(list_members).collect())
+    }
+
     /// Estimates the memory for the sets that links create in a block of `route_count` routes. It is equal on all shards.
     pub(crate) fn estimate_set_table_bytes(&self, route_count: usize) -> usize {
         if !self.changes_interned_sets {
             return 0;
         }
         let interned = self.fields.iter().filter(|field| matches!(field.set, SetEncoding::Interned(_)));
-        let member_count = interned.map(|field| field.members.len()).max().unwrap_or(0);
+        let member_count = interned.map(|field| field.members.tracked.index_count()).max().unwrap_or(0);
         SET_TABLE_BYTES_PER_MEMBER * member_count + SET_TABLE_BYTES_PER_ROUTE * route_count
     }
 

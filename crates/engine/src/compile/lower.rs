@@ -1,12 +1,12 @@
 //! Lowering of statements to steps.
 
 use super::field::{Field, SetEncoding};
+use super::layered_map::LayeredMap;
 use super::rule_lists::{RuleListId, RuleLists, TestId};
 use super::{Bits, Insertion, Layout, PrefixTests, SetTable, Stage, Step, Test};
-use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_policy::ComponentId;
-use metaroute_policy::ir::{Fingerprint, Predicate, RuleList, Shared, Statement, Update, compute_fingerprint};
+use metaroute_policy::ir::{Predicate, RuleList, Shared, Statement, Update, compute_fingerprint};
 
 /// A statement with more rules than this runs them from [`RuleLists`].
 const MAX_INLINE_RULE_COUNT: usize = 4;
@@ -32,9 +32,16 @@ pub(super) struct Lowering<'a> {
 /// The item of [`RuleLists`] for each predicate, list and statement that has been lowered. It keeps none of them in memory.
 #[derive(Clone, Default)]
 pub(super) struct RuleIds {
-    tests: HashMap<Fingerprint, TestId>,
-    lists: HashMap<Fingerprint, RuleListId>,
-    actions: HashMap<Fingerprint, u32>,
+    tests: LayeredMap<TestId>,
+    lists: LayeredMap<RuleListId>,
+    actions: LayeredMap<u32>,
+}
+
+impl RuleIds {
+    /// Makes a clone cheaper.
+    pub(super) fn share_maps(&mut self) {
+        [&mut self.tests, &mut self.lists, &mut self.actions].into_iter().for_each(|map| map.share_entries(|_| true));
+    }
 }
 
 impl<'a> Lowering<'a> {
@@ -155,28 +162,29 @@ impl<'a> Lowering<'a> {
 
     fn lower_list(&mut self, list: &RuleList, target: Target) -> RuleListId {
         let key = compute_fingerprint(&(list, target));
-        if let Some(&id) = self.ids.lists.get(&key) {
+        if let Some(id) = self.ids.lists.get(key) {
             return id;
         }
         let rules =
             list.iter().map(|rule| (self.lower_test(&rule.predicate), self.lower_action(&rule.statement, target)));
         let rules = rules.collect_vec();
-        *self.ids.lists.entry(key).or_insert(self.rule_lists.insert_list(&rules))
+        self.ids.lists.insert(key, self.rule_lists.insert_list(&rules))
     }
 
     fn lower_test(&mut self, predicate: &Shared<Predicate>) -> TestId {
-        let insert_test =
-            || self.rule_lists.insert_test(self.layout.lower_predicate(predicate, &mut self.prefix_tests));
-        *self.ids.tests.entry(predicate.fingerprint()).or_insert_with(insert_test)
+        self.ids.tests.get(predicate.fingerprint()).unwrap_or_else(|| {
+            let test = self.layout.lower_predicate(predicate, &mut self.prefix_tests);
+            self.ids.tests.insert(predicate.fingerprint(), self.rule_lists.insert_test(test))
+        })
     }
 
     fn lower_action(&mut self, statement: &Shared<Statement>, target: Target) -> u32 {
         let key = compute_fingerprint(&(statement, target));
-        if let Some(&id) = self.ids.actions.get(&key) {
+        if let Some(id) = self.ids.actions.get(key) {
             return id;
         }
         let steps = self.lower_statement(statement, target);
-        *self.ids.actions.entry(key).or_insert(self.rule_lists.insert_action(steps))
+        self.ids.actions.insert(key, self.rule_lists.insert_action(steps))
     }
 }
 

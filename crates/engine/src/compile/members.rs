@@ -1,6 +1,7 @@
 //! The members of a set that a route has to carry.
 
 use super::functions::Functions;
+use super::member_table::MemberTable;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
@@ -10,15 +11,20 @@ use metaroute_policy::{ComponentId, MemberPattern};
 /// With fewer excluded members than this, all are tracked. That takes at most one word.
 pub(super) const MIN_REDUNDANT_COUNT: usize = 64;
 
+/// A set is interned if it has more members than these: one that no link changes, that few do, and that most do. A change
+/// of an interned set takes a hash lookup for each lane.
+const MAX_BITSET_SIZES: [usize; 3] = [8, 64, 256];
+
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Members {
-    /// Those that can occur and that can affect a rank or a condition. Sorted.
-    pub(super) tracked: Vec<Member>,
+    /// Those that can occur and that can affect a rank or a condition.
+    pub(super) tracked: MemberTable,
     /// Those that a condition matches the members against. Sorted.
     pub(super) tested_patterns: Vec<MemberPattern>,
     /// Whether some link inserts or removes a tracked member.
     pub(super) is_dynamic: bool,
-    /// Whether members are inserted for their cost or to exclude repeats, which most links then do.
-    pub(super) is_path: bool,
+    /// Whether the set is interned, unless the sets of all registers fit one word.
+    pub(super) is_large: bool,
     /// An upper bound of the sum of the costs.
     pub(super) max_cost: u64,
 }
@@ -43,13 +49,24 @@ impl Members {
                 || tested_patterns.iter().any(|pattern| member.matches_pattern(pattern))
         };
         let assigned = usage.assigned.iter().chain(originated.members.keys());
-        let tracked =
-            assigned.chain(usage.inserted.keys()).filter(is_observed).cloned().sorted_unstable().dedup().collect_vec();
+        let can_occur =
+            |member: &&Member| usage.can_set_membership(member, true) || originated.members.contains_key(member);
+        let tracked: HashSet<_> = match &tested {
+            Some(tested) if tested_patterns.is_empty() => {
+                [tested, &costed, &excluded].into_iter().flatten().copied().filter(can_occur).collect()
+            }
+            _ => assigned.chain(usage.inserted.keys()).filter(is_observed).collect(),
+        };
         let assigned_ranks = usage.assignments.iter().filter_map(|(rank, _)| rank.as_ref()).chain(&originated.ranks);
+        let is_dynamic = tracked.iter().any(|member| usage.inserted.contains_key(member) || usage.can_remove(member));
+        // Most links insert the members that have a cost or that exclude repeats.
+        let is_path = !costed.is_empty() || !excluded.is_empty();
+        let is_large = tracked.len() > MAX_BITSET_SIZES[usize::from(is_dynamic) + usize::from(is_path)];
+        let is_dense = !is_large || tracked.len() <= 64;
         Self {
-            is_dynamic: tracked.iter().any(|member| usage.inserted.contains_key(member) || usage.can_remove(member)),
-            is_path: !costed.is_empty() || !excluded.is_empty(),
-            tracked,
+            is_dynamic,
+            is_large,
+            tracked: MemberTable::new(tracked.into_iter().collect(), is_dense),
             tested_patterns,
             max_cost: assigned_ranks.max().unwrap_or(&0) + usage.inserted.values().sum::<u64>(),
         }

@@ -47,7 +47,9 @@ impl Layout {
             Predicate::All(operands) => Predicate::all(operands.iter().map(weaken)),
             Predicate::Any(operands) => Predicate::any(operands.iter().map(weaken)),
             Predicate::Has { register, member } if !can_test(*register, member) => Predicate::Constant(result),
-            Predicate::HasMatch { register, pattern } if !self.fields[*register].tested_patterns.contains(pattern) => {
+            Predicate::HasMatch { register, pattern }
+                if !self.fields[*register].members.tested_patterns.contains(pattern) =>
+            {
                 Predicate::Constant(result)
             }
             Predicate::Authorizes(_, OriginAs::Member(register)) if !is_tested(*register, None) => {
@@ -75,7 +77,7 @@ impl Field {
     }
 
     fn test_pattern(&self, stage: Stage, pattern: &MemberPattern) -> Test {
-        let matches = (0..).zip(&self.members).filter(|(_, member)| member.matches_pattern(pattern));
+        let matches = self.members.tracked.iter().filter(|(_, member)| member.matches_pattern(pattern));
         match self.set {
             SetEncoding::Interned(bits) if matches.clone().next().is_some() => {
                 TestKind::HasMember { stage, bits, members: matches.map(|(index, _)| index).collect() }.into()

@@ -71,6 +71,11 @@ impl PrefixTests {
         Test::clone(self.junctions.entry(key).or_insert(test.into()))
     }
 
+    /// Must be called before lowering for a layout that numbers members differently.
+    pub(super) fn clear_junctions(&mut self) {
+        self.junctions.clear();
+    }
+
     /// Returns the tests of all lookups, except those of origin ASes.
     pub(super) fn list_lookup_tests(&self) -> impl Iterator<Item = &Test> {
         let dependents = self.dependents.values().flatten().map(|(_, test)| &**test);

@@ -112,6 +112,10 @@ impl RuleLists {
         self.lists.len()
     }
 
+    pub(super) fn count_items(&self) -> usize {
+        self.tests.len() + self.actions.len()
+    }
+
     pub(super) fn count_entries(&self, list: RuleListId) -> usize {
         self.lists[list as usize].entries.len()
     }

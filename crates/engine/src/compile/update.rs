@@ -21,7 +21,7 @@ impl Field {
                     true => Ok((Bits { mask: left.0.mask | right.0.mask, ..left.0 }, left.1 | right.1)),
                     false => Err((left, right)),
                 };
-                (0..self.members.len()).map(get_value).coalesce(merge_values).collect()
+                (0..self.members.tracked.index_count()).map(get_value).coalesce(merge_values).collect()
             }
         };
         values.push((self.bits(), self.encode_optional_rank(rank)));
@@ -55,8 +55,8 @@ impl Field {
             Update::Insert { ref member, cost } => self.set_membership(member, cost, true),
             Update::Remove { ref member, cost } => self.set_membership(member, cost, false),
             Update::RemoveMatching(ref pattern) => {
-                let matches = self.members.iter().filter(|member| member.matches_pattern(pattern));
-                matches.flat_map(|member| self.set_membership(member, 0, false)).collect()
+                let matches = self.members.tracked.iter().filter(|(_, member)| member.matches_pattern(pattern));
+                matches.flat_map(|(_, member)| self.set_membership(member, 0, false)).collect()
             }
             Update::Exclude(ref member) => Step::prohibit_if(self.test_member(Stage::Offer, member)),
         }

@@ -1,5 +1,6 @@
 //! What the statements of one part do, as far as the layout depends on it.
 
+use super::layered_map::LayeredMap;
 use foldhash::{HashMap, HashSet};
 use metaroute_policy::ir::{
     Fingerprint, ListReference, Member, OriginAs, Predicate, Rank, RuleList, Shared, Statement, Update,
@@ -54,7 +55,7 @@ pub(super) struct CountedUsage {
     pub(super) usage: Arc<Usage>,
     use_counts: HashMap<Use, u32>,
     /// For each list of rules or operands. Its content is counted once.
-    list_counts: HashMap<Fingerprint, u32>,
+    list_counts: LayeredMap<u32>,
     is_outdated: bool,
 }
 
@@ -78,6 +79,26 @@ impl Usage {
             true => self.inserted.contains_key(member) || self.assigned.contains(member),
             false => self.can_remove(member) || !self.assignments.is_empty(),
         }
+    }
+
+    /// Returns the registers for which only one of the two has some test.
+    pub(super) fn list_retested_registers<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = ComponentId> {
+        let patterns = self.tested_patterns.symmetric_difference(&other.tested_patterns).map(|(register, _)| *register);
+        self.tested.symmetric_difference(&other.tested).map(|(register, _)| *register).chain(patterns)
+    }
+
+    /// Whether a statement of `part` names or matches one of `members`, which has a set for each register.
+    pub(super) fn uses_members(&self, part: usize, members: &[HashSet<&Member>]) -> bool {
+        let is_changed = |member: &Member| {
+            self.can_set_membership(member, true) || self.can_remove(member) || self.excluded.contains(member)
+        };
+        let is_tested = |register, member: &Member| {
+            self.tested.contains(&(register, Some(member.clone())))
+                || self.tested_patterns.iter().any(|(own, pattern)| *own == register && member.matches_pattern(pattern))
+        };
+        let mut members =
+            members.iter().enumerate().flat_map(|(id, members)| members.iter().map(move |member| (id, member)));
+        members.any(|(register, member)| is_tested(register, member) || (register == part && is_changed(member)))
     }
 
     pub(crate) fn reads_slot(&self, slot: ListKey) -> bool {
@@ -126,12 +147,19 @@ impl CountedUsage {
             poll_cancellation();
             self.count_statement(statement, change);
         }
+        self.list_counts.share_entries(|&count| count > 0);
         if std::mem::take(&mut self.is_outdated) {
             let mut usage = Usage::default();
             self.use_counts.keys().for_each(|used| usage.add_use(used.clone()));
             self.usage = usage.into();
         }
         self
+    }
+
+    /// Returns whether the count was or has become 0.
+    fn count_list(&mut self, key: Fingerprint, change: i32) -> bool {
+        let count = self.list_counts.get(key).unwrap_or(0);
+        count.min(self.list_counts.insert(key, count.strict_add_signed(change))) == 0
     }
 
     fn count_use(&mut self, used: Use, change: i32) {
@@ -174,9 +202,7 @@ impl CountedUsage {
         }
         match predicate {
             Predicate::Not(operand) => self.count_predicate(operand, change),
-            Predicate::All(operands) | Predicate::Any(operands)
-                if update_count(&mut self.list_counts, operands.fingerprint(), change) =>
-            {
+            Predicate::All(operands) | Predicate::Any(operands) if self.count_list(operands.fingerprint(), change) => {
                 operands.iter().for_each(|operand| self.count_predicate(operand, change))
             }
             Predicate::Has { register, member } => self.count_use(Use::Test(*register, Some(member.clone())), change),
@@ -190,9 +216,7 @@ impl CountedUsage {
 
     fn count_lists(&mut self, lists: &[RuleList], change: i32) {
         for list in lists {
-            for rule in
-                if update_count(&mut self.list_counts, list.fingerprint(), change) { list.as_slice() } else { &[] }
-            {
+            for rule in if self.count_list(list.fingerprint(), change) { list.as_slice() } else { &[] } {
                 self.count_predicate(&rule.predicate, change);
                 self.count_statement(&rule.statement, change);
             }

@@ -5,23 +5,20 @@
 
 use super::arcs::is_usable;
 use super::{ArcChange, Budget, UNCONDITIONAL};
+use crate::compile::{Leaf, LeafClasses, StatementSearch};
 use crate::table::FIRST_ARC_SLOT;
 use crate::translation::Translation;
 use crate::{IndexSet, Model};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_policy::ir::{Fingerprint, Predicate, Statement};
+use metaroute_policy::ir::Predicate;
 use metaroute_policy::{ListKey, PrefixList, Signatures};
-use smallvec::SmallVec;
-
-/// Sorted indexes into the slots that affect some class.
-type SlotIndexes = SmallVec<[u32; 2]>;
 
 #[derive(Default)]
 pub(super) struct ListDifference {
-    /// For each class whose facts differ, the slots of those facts.
-    class_slots: HashMap<usize, SlotIndexes>,
+    /// For each class whose facts differ, the slots of those facts, as indexes into `changes`.
+    class_slots: HashMap<usize, LeafClasses>,
     /// For each slot, the arcs that read it and that both models can use.
     changes: Vec<Vec<ArcChange>>,
 }
@@ -45,7 +42,7 @@ impl ListDifference {
             }
         }
         let (signatures, mut slots) = (Signatures::new(differences, prefixes), IndexSet::default());
-        let mut class_slots = HashMap::<_, SlotIndexes>::default();
+        let mut class_slots = HashMap::<_, LeafClasses>::default();
         for class in signatures.ids.iter().positions(|&id| id != 0) {
             for lists in signatures.get_signature(class).iter().flat_map(|fact| &versions[&fact.list]) {
                 budget.charge_nodes(1)?;
@@ -86,9 +83,18 @@ fn list_readers(
     slots: &IndexSet<ListKey>,
     budget: &mut Budget,
 ) -> Option<Vec<Vec<ArcChange>>> {
-    let (mut search, mut parts) = (SlotSearch { slots, results: HashMap::default(), budget }, Vec::new());
+    let mut search = StatementSearch::new(|leaf| match leaf {
+        Leaf::Predicate(Predicate::PrefixIn(list) | Predicate::Authorizes(list, _)) => {
+            slots.get_index_of(&list.key()).map(|index| index as u32)
+        }
+        _ => None,
+    });
+    let mut parts = Vec::new();
     for part in old.functions.parts.iter().filter(|part| slots.iter().any(|&slot| part.usage.reads_slot(slot))) {
-        let results = part.statements.iter().map(|statement| search.find_statement_slots(statement));
+        let results = part.statements.iter().map(|statement| {
+            let indexes = search.find_classes(statement);
+            budget.charge_nodes(std::mem::take(&mut search.copied_count)).and(Some(indexes))
+        });
         parts.push((&part.ids, results.collect::<Option<Vec<_>>>()?));
     }
     let (network, mut changes) = (new.network(), slots.iter().map(|_| Vec::new()).collect_vec());
@@ -106,69 +112,4 @@ fn list_readers(
         }
     }
     Some(changes)
-}
-
-/// Finds those of `slots` that a statement reads. It fails if the results exceed `budget`.
-struct SlotSearch<'a> {
-    slots: &'a IndexSet<ListKey>,
-    /// For each list of rules or operands, which statements share.
-    results: HashMap<Fingerprint, SlotIndexes>,
-    budget: &'a mut Budget,
-}
-
-impl SlotSearch<'_> {
-    fn find_statement_slots(&mut self, statement: &Statement) -> Option<SlotIndexes> {
-        let mut found = HashSet::default();
-        self.visit_statement(statement, &mut found)?;
-        Some(found.into_iter().collect())
-    }
-
-    fn visit_statement(&mut self, statement: &Statement, found: &mut HashSet<u32>) -> Option<()> {
-        let lists = match statement {
-            Statement::Sequence(steps) => return steps.iter().try_for_each(|step| self.visit_statement(step, found)),
-            Statement::FirstMatch { lists, otherwise } => self.visit_statement(otherwise, found).and(Some(lists))?,
-            Statement::EveryMatch { lists } => lists,
-            Statement::Prohibit | Statement::Assign { .. } | Statement::Update(_) => return Some(()),
-        };
-        lists.iter().try_for_each(|list| {
-            self.visit_shared(list.fingerprint(), found, |search, found| {
-                list.iter().try_for_each(|rule| {
-                    search.visit_predicate(&rule.predicate, found)?;
-                    search.visit_statement(&rule.statement, found)
-                })
-            })
-        })
-    }
-
-    fn visit_predicate(&mut self, predicate: &Predicate, found: &mut HashSet<u32>) -> Option<()> {
-        match predicate {
-            Predicate::Not(operand) => self.visit_predicate(operand, found)?,
-            Predicate::All(operands) | Predicate::Any(operands) => {
-                self.visit_shared(operands.fingerprint(), found, |search, found| {
-                    operands.iter().try_for_each(|operand| search.visit_predicate(operand, found))
-                })?
-            }
-            Predicate::PrefixIn(list) | Predicate::Authorizes(list, _) => {
-                found.extend(self.slots.get_index_of(&list.key()).map(|index| index as u32))
-            }
-            _ => {}
-        }
-        Some(())
-    }
-
-    fn visit_shared(
-        &mut self,
-        key: Fingerprint,
-        found: &mut HashSet<u32>,
-        visit: impl FnOnce(&mut Self, &mut HashSet<u32>) -> Option<()>,
-    ) -> Option<()> {
-        if !self.results.contains_key(&key) {
-            let mut own = HashSet::default();
-            visit(self, &mut own)?;
-            self.results.insert(key, own.into_iter().collect());
-        }
-        let result = &self.results[&key];
-        found.extend(result);
-        self.budget.charge_nodes(result.len())
-    }
 }

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use itertools::Itertools;
 use metaroute_engine::Model;
 use metaroute_network::{ArcContext, ArcId, GeneratorOptions, Network, RouterId, generate_network};
 use metaroute_policy::ir::{
-    Fingerprint, Part, Predicate, ProgramDifference, Specializer, Statement, Translator, compute_fingerprint,
+    Fingerprint, Part, Predicate, ProgramDifference, SiteTable, Specializer, Statement, Translator, compute_fingerprint,
 };
 use metaroute_policy::{Context, Operand, Policy, Value, compile};
 use metaroute_testing::{LongLists, VersionChain, compile_policy, create_rng, for_each_seed};
@@ -39,6 +38,24 @@ fn read_arc(model: &Model, arc: ArcId) -> impl Fn(Operand) -> Value {
     move |operand| ArcContext { program, network, bindings, arc, prefix: Default::default() }.get_value(operand)
 }
 
+struct Arcs<'a>(&'a Model);
+
+impl SiteTable for Arcs<'_> {
+    type Site = ArcId;
+
+    fn list_sites(&self) -> Vec<ArcId> {
+        self.0.network().list_arcs().collect()
+    }
+
+    fn find_sites(&self, operand: Operand, values: &[Value]) -> Vec<ArcId> {
+        self.0.network().list_arcs().filter(|&arc| values.contains(&self.read_site(arc)(operand))).collect()
+    }
+
+    fn read_site(&self, arc: ArcId) -> impl Fn(Operand) -> Value {
+        read_arc(self.0, arc)
+    }
+}
+
 /// Returns the number of selected arcs, summed over the parts, unless the registers differ.
 fn assert_rule_changes(policies: [&Policy; 2], network: &Network) -> Option<usize> {
     let models = policies.map(|policy| Model::new(policy.clone().into(), network.clone()).ok());
@@ -47,8 +64,7 @@ fn assert_rule_changes(policies: [&Policy; 2], network: &Network) -> Option<usiz
     let difference = ProgramDifference::from_rules(&translators[0], &translators[1])?;
     let parts = (0..difference.parts.len() - 1).map(Part::Extend).chain([Part::Denials]);
     let count_selected = |(part, guard): (_, &metaroute_policy::ir::Guard)| {
-        let mut selected = network.list_arcs().collect_vec();
-        guard.retain_sites(&translators[1], &mut selected, |arc| read_arc(new, arc));
+        let selected = guard.select_sites(&translators[1], &Arcs(new));
         let mut specializers = translators.each_ref().map(|translator| Specializer::new(translator, part));
         for arc in network.list_arcs().filter(|arc| selected.binary_search(arc).is_err()) {
             let reads = [old, new].map(|model| read_arc(model, arc));

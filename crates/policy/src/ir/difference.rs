@@ -47,7 +47,7 @@ impl ProgramDifference {
     }
 
     /// As [`Self::new`], but a guard is false only for a link that has the same rules in both versions, and not just equivalent
-    /// ones. Only [`Guard::retain_sites`] may evaluate these guards.
+    /// ones. Only [`Guard::select_sites`] may evaluate these guards.
     pub fn from_rules(old: &Translator, new: &Translator) -> Option<Self> {
         Self::compare_programs(old, new, find_rule_changes)
     }
@@ -119,64 +119,15 @@ impl Guard {
         Site::new(new, read, Some(facts)).decide_condition(&self.condition) != Some(false)
     }
 
-    /// Removes the ascending `sites` of the new version whose attributes make it false. `read_site` gives the attributes of one.
-    pub fn retain_sites<S: Copy + Ord, R: Fn(Operand) -> Value>(
-        &self,
-        new: &Translator,
-        sites: &mut Vec<S>,
-        read_site: impl Fn(S) -> R,
-    ) {
-        retain_sites((&self.condition, true), new, sites, &read_site);
+    /// Returns the attributes that the old version reads, as an operand of each version.
+    pub fn inputs(&self) -> &[[Operand; 2]] {
+        &self.inputs
     }
 
     /// Returns the prefix lists that it reads. `versions` are the old and the new one.
     pub fn list_prefix_lists<'a>(&'a self, versions: [&'a Translator; 2]) -> impl Iterator<Item = &'a PrefixList> {
         let tables = versions.map(|version| &*version.lists);
         list_prefix_lists(vec![&self.condition]).into_iter().map(move |list| resolve_list(tables, list))
-    }
-}
-
-/// Removes the `sites`, which are ascending, whose attributes rule out that `term` has `result`.
-fn retain_sites<S: Copy + Ord, R: Fn(Operand) -> Value>(
-    (term, result): (&ConditionTerm, bool),
-    new: &Translator,
-    sites: &mut Vec<S>,
-    read_site: &impl Fn(S) -> R,
-) {
-    poll_cancellation();
-    // One pass for each comparison has a short loop.
-    match &term.kind {
-        ConditionKind::Not(operand) => retain_sites((operand, !result), new, sites, read_site),
-        ConditionKind::Junction { is_conjunction, operands: List::Short(operands) } if *is_conjunction == result => {
-            // After a test for few values, later passes visit few sites.
-            for operand in operands.iter().sorted_by_key(|operand| !is_selective(operand, result)) {
-                retain_sites((operand, result), new, sites, read_site);
-            }
-        }
-        ConditionKind::Junction { operands: List::Short(operands), .. } if is_selective(term, result) => {
-            let select_sites = |operand| {
-                let mut selected = sites.clone();
-                retain_sites((operand, result), new, &mut selected, read_site);
-                selected
-            };
-            *sites = operands.iter().map(select_sites).kmerge().dedup().collect();
-        }
-        ConditionKind::In(operand, values) => sites.retain(|&site| {
-            values.binary_search(&Site::new(new, &read_site(site), None).read_value(*operand)).is_ok() == result
-        }),
-        _ => sites.retain(|&site| Site::new(new, &read_site(site), None).decide_condition(term) != Some(!result)),
-    }
-}
-
-/// Whether `term` has `result` only if an attribute, or one of two, has a listed value.
-fn is_selective(term: &ConditionTerm, result: bool) -> bool {
-    let is_list = |term: &ConditionTerm| matches!(term.kind, ConditionKind::In(..));
-    match &term.kind {
-        ConditionKind::Not(operand) => is_selective(operand, !result),
-        ConditionKind::Junction { operands: List::Short(operands), .. } => {
-            result && operands.len() == 2 && operands.iter().all(is_list)
-        }
-        _ => result && is_list(term),
     }
 }
 

@@ -1,5 +1,7 @@
 //! Originations. They read no route, so each is evaluated for its prefix instead of being specialized.
 
+use std::sync::Arc;
+
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 
@@ -82,6 +84,12 @@ impl Translator {
     ) -> bool {
         let has_same_column = |operand: Operand| {
             let [own_column, other_column] = operand.get_attribute().map(&get_columns).unwrap_or_default();
+            let is_integer = operand.get_attribute().is_some_and(|id| !self.attributes[id].is_symbol);
+            if std::ptr::eq(own_column, other_column)
+                && (is_integer || Arc::ptr_eq(&self.symbol_keys, &other.symbol_keys))
+            {
+                return true;
+            }
             let convert_value = |translator, value| Site::new(translator, &|_| value, None).read_value(operand);
             let own_values = own_column.iter().map(|&value| convert_value(self, value));
             own_values.eq(other_column.iter().map(|&value| convert_value(other, value)))

@@ -6,7 +6,7 @@ use super::list::{Item, List};
 use super::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm};
 use super::{ListReference, Translator};
 use crate::rule_index::Input;
-use crate::{ABSENT, Fact, Operand, Operation, Source, Value};
+use crate::{Fact, Operand, Operation, Source, Value};
 
 pub(super) struct Site<'a, R> {
     pub(super) translator: &'a Translator,
@@ -26,9 +26,7 @@ impl<'a, R: Fn(Operand) -> Value> Site<'a, R> {
         match operand {
             Operand::Constant(value) => value,
             Operand::Link(id) | Operand::Router(id) | Operand::Neighbor(id) | Operand::Origin(id) => {
-                let value = (self.read)(operand);
-                let is_symbol = self.translator.attributes[id].is_symbol && value != ABSENT;
-                if is_symbol { self.translator.symbol_keys[value as usize] } else { value }
+                self.translator.convert_value(id, (self.read)(operand))
             }
         }
     }

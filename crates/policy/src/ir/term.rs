@@ -6,6 +6,7 @@
 use std::hash::{Hash, Hasher};
 
 use foldhash::HashSet;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -195,6 +196,11 @@ pub(super) fn create_differs(left: &ConditionTerm, right: &ConditionTerm) -> Con
         (ConditionKind::Constant(false), _) => right.clone(),
         (ConditionKind::Constant(true), _) => negate(right),
         (_, ConditionKind::Constant(_)) => create_differs(right, left),
+        (ConditionKind::In(operand, values), ConditionKind::In(other, others)) if operand == other => {
+            let pairs = values.iter().dedup().merge_join_by(others.iter().dedup(), Ord::cmp);
+            let values = pairs.filter(|pair| !pair.is_both()).map(|pair| *pair.into_left()).collect();
+            Shared::new(ConditionKind::In(*operand, values).into())
+        }
         _ => Shared::new(ConditionKind::Differs([left.clone(), right.clone()]).into()),
     }
 }

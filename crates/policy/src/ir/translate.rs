@@ -10,8 +10,8 @@ use super::compiled::{CompiledPolicy, Rules};
 use super::term::{ActionKind, ConditionKind, InputMask, get_input_bit};
 use super::{ListReference, ListTable, Member, OriginAs, Predicate, Rank, Register, Statement, Update};
 use crate::{
-    ABSENT, Action, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Domain, MemberDomain, Operand,
-    Operation, Preference, PrefixList, Program, Scope, Source, Value, hash_content,
+    ABSENT, Action, AttributeId, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Domain,
+    MemberDomain, Operand, Operation, Preference, PrefixList, Program, Scope, Source, Value, hash_content,
 };
 
 /// One program as terms, and what translating them needs. In both, a symbol is its *key*: a hash of its text.
@@ -129,6 +129,12 @@ impl Translator {
             link_operands,
             origin_operands,
         }
+    }
+
+    /// Returns a form of `value` of `attribute` that is the same in every version.
+    #[inline]
+    pub fn convert_value(&self, attribute: AttributeId, value: Value) -> Value {
+        if self.attributes[attribute].is_symbol && value != ABSENT { self.symbol_keys[value as usize] } else { value }
     }
 
     /// Returns a list that a rule of this program reads.
