@@ -102,17 +102,18 @@ pub fn parse_lookups(file_name: &str, text: &str) -> Result<Vec<Lookup>> {
     lookups.process_results(|lookups| lookups.unique().collect())
 }
 
-/// Returns one row for each lookup and live router. `get_version` returns `None` for a router that is not live.
+/// Returns one row for each lookup and live router. `get_version` takes a router and the destinations of a lookup, and
+/// returns `None` if the router is not live for those.
 pub fn list_routes<'a>(
     network: &'a Network,
     lookups: &'a [Lookup],
-    get_version: impl Fn(RouterId) -> Option<u64> + 'a,
+    get_version: impl Fn(RouterId, &[DestinationId]) -> Option<u64> + 'a,
     get_fib_entry: impl Fn(RouterId, DestinationId) -> FibEntry + 'a,
 ) -> impl Iterator<Item = RouteRow> + 'a {
     let destinations = lookups.iter().map(|lookup| lookup.find_destinations(network)).collect_vec();
     let pairs = lookups.iter().enumerate().cartesian_product(network.list_routers());
     pairs.filter_map(move |((index, lookup), router)| {
-        let version = get_version(router)?;
+        let version = get_version(router, &destinations[index])?;
         let get_selection = |router, destination| get_fib_entry(router, destination).selection;
         let is_routed = |destination| get_selection(router, destination) != Selection::Prohibited;
         let found = lookup.select_match(network, &destinations[index], is_routed);
@@ -198,7 +199,7 @@ mod tests {
     fn csv_escapes_formulas_and_parsing_restores_the_names() {
         let network = Network::from_csv("name\n'-a\n'b\n-a", "router,neighbor", "prefix,router\n::/0,-a").unwrap();
         let lookups = parse_lookups("prefixes.txt", "::/0").unwrap();
-        let rows = list_routes(&network, &lookups, |_| Some(1), |_, _| Selection::Originated.into()).collect_vec();
+        let rows = list_routes(&network, &lookups, |_, _| Some(1), |_, _| Selection::Originated.into()).collect_vec();
         let mut csv = Vec::new();
         write_routes_csv(rows.clone(), &mut csv).unwrap();
         assert!(csv.ends_with(b"::/0,'-a,routed,'-a,'-a,1,,,,\n"));

@@ -59,8 +59,8 @@ pub use model::Model;
 
 pub use progress::Progress;
 pub use shard::{
-    BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, OpenGroup, RepairCosts, RepairStrategy, Shard,
-    ShardAudit, ShardId, ShardPlan, ShardRun, ShardSetup, SweepMessages, UpdateError, Workload,
+    BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, OpenGroup, Plane, RepairCosts, RepairStrategy,
+    Shard, ShardAudit, ShardId, ShardPlan, ShardRun, ShardSetup, SweepMessages, UpdateError, Workload,
 };
 pub use simd::{LANE_COUNT, LaneMask, iterate_lanes};
 pub use simulation::Simulation;

@@ -1,6 +1,5 @@
 //! A policy compiled for one state of a network.
 
-use crate::Classes;
 use crate::compile::{ExtensionId, Extensions, Functions, Layout};
 use crate::difference::ArcDifferenceCache;
 use crate::graph::Graph;
@@ -21,8 +20,6 @@ pub struct Model {
     pub(crate) extensions: Arc<Extensions>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
     pub(crate) arc_differences: ArcDifferenceCache,
-    /// The classes of all destinations.
-    pub(crate) all_classes: OnceLock<Arc<Classes>>,
 }
 
 /// A policy with the values that its attributes have in a network.
@@ -79,7 +76,6 @@ impl Model {
             layout,
             extensions,
             full_graph: OnceLock::new(),
-            all_classes: OnceLock::new(),
             arc_differences: Default::default(),
         })
     }

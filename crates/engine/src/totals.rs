@@ -13,7 +13,7 @@ pub struct Totals {
     pub prohibited_count: u64,
     pub route_change_count: u64,
     pub violation_count: u64,
-    /// The number of destination classes. It adds up over destinations; every [`crate::Shard`] counts all classes.
+    /// The number of destination classes. It adds up over destinations; every [`crate::Shard`] counts all classes of its plane.
     pub class_count: u64,
     pub digest: u64,
     /// The first few violations.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use metaroute_network::{Network, RouterId};
+use metaroute_network::{ArcId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, Outage, Placement, Roster, ShardId};
@@ -13,6 +13,14 @@ pub struct Connectivity {
     pub members: BTreeSet<ShardId>,
     /// The pairs of neighbors that have no session, with the lower identifier first.
     missing_sessions: BTreeSet<(ShardId, ShardId)>,
+}
+
+/// The routers and links that the intended network has up, and one plane of the running network lacks.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct PlaneOutage {
+    pub routers: Vec<RouterId>,
+    /// One for each link.
+    pub arcs: Vec<ArcId>,
 }
 
 impl Connectivity {
@@ -45,24 +53,46 @@ impl Connectivity {
             && !self.missing_sessions.iter().any(|&(shard, peer)| other.is_connected(shard, peer))
     }
 
-    /// Lists what `network` has up and these shards lack.
+    /// Lists what `network` has up and these shards lack in some plane.
     pub fn describe_outage(&self, network: &Network, placement: &Placement, roster: &Roster) -> Outage {
-        let get_owner = |router: RouterId| placement.owners[router.index()];
         let get_name = |router| network.get_router_name(router).to_owned();
-        let is_hosted = |router| self.members.contains(&get_owner(router));
-        let is_cut = |&[router, neighbor]: &[RouterId; 2]| {
-            is_hosted(router) && is_hosted(neighbor) && !self.is_connected(get_owner(router), get_owner(neighbor))
-        };
-        let routers = network.list_routers().filter(|&router| network.is_router_live(router));
-        let arcs = network.list_forward_arcs().filter(|&arc| network.is_arc_up(arc));
-        let links = arcs.map(|arc| [network.get_receiver(arc), network.get_sender(arc)]);
+        let (mut routers, mut arcs) = (BTreeSet::new(), BTreeSet::new());
+        for owners in &placement.owners {
+            let outage = self.find_plane_outage(network, owners);
+            routers.extend(outage.routers);
+            arcs.extend(outage.arcs);
+        }
         let missing_shards = placement.members.keys().filter(|shard| !self.members.contains(shard));
         let partitions = Vec::from_iter(self.list_components(placement).iter().map(|shards| roster.list_nodes(shards)));
         Outage {
             workers: roster.list_nodes(missing_shards),
-            routers: routers.filter(|&router| !is_hosted(router)).map(get_name).collect(),
-            links: links.filter(is_cut).map(|ends| ends.map(get_name)).collect(),
+            routers: routers.into_iter().map(get_name).collect(),
+            links: arcs
+                .into_iter()
+                .map(|arc| [network.get_receiver(arc), network.get_sender(arc)].map(get_name))
+                .collect(),
             partitions: if partitions.len() > 1 { partitions } else { Vec::new() },
+        }
+    }
+
+    /// Lists what `network` has up and these shards lack in the plane that has `owners`.
+    pub fn find_plane_outage(&self, network: &Network, owners: &[ShardId]) -> PlaneOutage {
+        let is_hosted = |router: RouterId| self.members.contains(&owners[router.index()]);
+        let is_cut = |&arc: &ArcId| {
+            let [shard, peer] = [network.get_receiver(arc), network.get_sender(arc)].map(|end| owners[end.index()]);
+            let has_session = !self.missing_sessions.contains(&(shard.min(peer), shard.max(peer)));
+            !has_session && self.members.contains(&shard) && self.members.contains(&peer) && network.is_arc_up(arc)
+        };
+        let has_cut = self
+            .missing_sessions
+            .iter()
+            .any(|(shard, peer)| [shard, peer].iter().all(|end| self.members.contains(end)));
+        PlaneOutage {
+            routers: network
+                .list_routers()
+                .filter(|&router| network.is_router_live(router) && !is_hosted(router))
+                .collect(),
+            arcs: network.list_forward_arcs().take_while(|_| has_cut).filter(is_cut).collect(),
         }
     }
 

@@ -1,161 +1,203 @@
-//! Assignment of routers to shards. Later changes move few routers, by greedy graph growing.
+//! The planes of the running network, the shard of each router in each, and the sessions between the shards.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
-use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_network::RouterId;
 use serde::{Deserialize, Serialize};
 
-use crate::ShardId;
-use crate::partitioner::partition_graph;
+use crate::router_assignment::assign_routers;
 use crate::stored_placement::StoredPlacement;
+use crate::{Plane, ShardId, Topology};
 
-/// A worker's load may differ from its target by one part in this many, to keep a region whole. A split region costs
-/// more than the imbalance: see `journal/reconvergence.md`.
-const TOLERANCE_DIVISOR: usize = 5;
-
-/// Beyond this many workers, one hosts routers only if each gets [`MIN_ROUTERS_PER_HOST`]. Smaller shares cost more in
-/// advertisements than they save. The other workers stand by, and run jobs.
+/// Up to this many hosts form one plane. Beyond it, a worker is a host only if there are [`MIN_ROUTERS_PER_HOST`] for each.
+/// The other workers stand by, and run jobs.
 const MAX_SMALL_HOST_COUNT: usize = 32;
 const MIN_ROUTERS_PER_HOST: usize = 150;
-
-/// What placement needs to know about a network.
-#[derive(Clone, Debug, Default)]
-pub struct Topology {
-    /// The region index of each router. All are equal in a network without regions.
-    pub regions: Vec<usize>,
-    /// Every link, whether it is up or down.
-    pub links: Vec<TopologyLink>,
-}
-
-/// A link of a [`Topology`].
-#[derive(Clone, Copy, Debug)]
-pub struct TopologyLink {
-    pub routers: [RouterId; 2],
-    /// An estimate of the share of its routes that each router offers to the other.
-    pub offered_percents: [usize; 2],
-}
-
-impl From<&Network> for Topology {
-    fn from(network: &Network) -> Self {
-        let mut indexes = BTreeMap::new();
-        let regions = network.list_routers().map(|router| {
-            let region_count = indexes.len();
-            *indexes.entry(network.get_router_attribute(router, "region")).or_insert(region_count)
-        });
-        let arcs = network.list_forward_arcs();
-        // Most policies accept only a customer's or a peer's own routes from it.
-        let estimate_percent =
-            |arc| match network.get_link_attribute(arc, "relation").map(str::to_ascii_lowercase).as_deref() {
-                Some("customer" | "peer") => 3,
-                _ => 100,
-            };
-        let create_link = |arc: ArcId| {
-            let arcs = [arc.reverse(), arc];
-            TopologyLink {
-                routers: arcs.map(|arc| network.get_sender(arc)),
-                offered_percents: arcs.map(estimate_percent),
-            }
-        };
-        Self { regions: regions.collect(), links: arcs.map(create_link).collect() }
-    }
-}
+/// More shards in a plane cost more advertisements, and fewer make a failure affect more routers. See `journal/planes.md`.
+const SHARDS_PER_PLANE: usize = 4;
+/// A shard has a session with one in each plane whose index is greater by a power of this.
+const PLANE_DISTANCE_BASE: usize = 4;
 
 /// A shard in a [`Placement`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Member {
-    /// The shards that have neighbors of its routers, and any that are needed to connect the graph of shards.
+    pub plane: Plane,
+    /// The shards of its plane that have neighbors of its routers, and others that connect the graph of all shards.
     pub neighbors: BTreeSet<ShardId>,
 }
 
-/// The shard of each router, and which shards connect to each other. Every shard has a router.
+/// The shard of each router in each plane, and which shards connect to each other. Every shard has a router.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "StoredPlacement", into = "StoredPlacement")]
 pub struct Placement {
-    /// Indexed by router.
-    pub owners: Vec<ShardId>,
+    /// Indexed by plane, then by router.
+    pub owners: Vec<Vec<ShardId>>,
     pub members: BTreeMap<ShardId, Member>,
 }
 
-impl Placement {
-    /// Assigns every router to one of the shards in `candidates`, deterministically.
-    ///
-    /// A router stays with its previous owner unless that shard is gone or a new shard needs routers.
-    ///
-    /// # Panics
-    /// If `candidates` is empty.
-    pub fn compute(
-        topology: &Topology,
-        candidates: &BTreeSet<ShardId>,
-        get_previous_owner: impl Fn(RouterId) -> Option<ShardId>,
-    ) -> Self {
-        Self::compute_with_recipients(topology, candidates, |_| true, get_previous_owner)
+/// The shards that a [`Placement`] may use.
+pub struct Candidates<'a> {
+    /// There must be at least one.
+    pub shards: &'a BTreeSet<ShardId>,
+    /// Routers move only to shards that satisfy it, unless none does.
+    pub is_recipient: &'a dyn Fn(ShardId) -> bool,
+    /// By default it follows the number of hosts.
+    pub plane_count: Option<NonZeroU32>,
+}
+
+impl<'a> From<&'a BTreeSet<ShardId>> for Candidates<'a> {
+    fn from(shards: &'a BTreeSet<ShardId>) -> Self {
+        Self { shards, is_recipient: &|_| true, plane_count: None }
+    }
+}
+
+impl Candidates<'_> {
+    fn choose_plane_count(&self, host_count: usize) -> usize {
+        match self.plane_count {
+            Some(count) => host_count.min(count.get() as usize),
+            None if host_count <= MAX_SMALL_HOST_COUNT => 1,
+            None => host_count / SHARDS_PER_PLANE,
+        }
     }
 
-    /// As [`Self::compute`], but routers move only to shards that satisfy `is_recipient`, unless none does.
-    pub fn compute_with_recipients(
-        topology: &Topology,
-        candidates: &BTreeSet<ShardId>,
-        is_recipient: impl Fn(ShardId) -> bool,
-        get_previous_owner: impl Fn(RouterId) -> Option<ShardId>,
-    ) -> Self {
-        let has_recipient = candidates.iter().copied().any(&is_recipient);
-        let is_recipient = |&worker: &ShardId| !has_recipient || is_recipient(worker);
-        assert!(!candidates.is_empty(), "candidates must contain at least one shard");
-        let previous_owners: Vec<_> = RouterId::list_first(topology.regions.len())
-            .map(|router| get_previous_owner(router).filter(|owner| candidates.contains(owner)))
-            .collect();
-        let has_evicted_owner = |&router: &usize| {
-            previous_owners[router].is_none() && get_previous_owner(RouterId::from_index(router)).is_some()
+    /// Returns the candidates of each plane of `previous`, unless those planes no longer suit the number of hosts.
+    fn extend_planes(&self, previous: &Placement, max_host_count: usize) -> Option<Vec<BTreeSet<ShardId>>> {
+        let mut planes = vec![BTreeSet::new(); previous.owners.len()];
+        let (mut removed_counts, plane_count) = (vec![0; planes.len()], planes.len());
+        for (shard, member) in &previous.members {
+            match self.shards.contains(shard) {
+                true => _ = planes[member.plane.index as usize].insert(*shard),
+                false => removed_counts[member.plane.index as usize] += 1,
+            }
+        }
+        let (kept_count, recipients) = (planes.iter().map(BTreeSet::len).sum::<usize>(), self.list_recipients());
+        let added = Vec::from_iter(recipients.iter().filter(|shard| !previous.members.contains_key(shard)));
+        // Another number of planes restarts every route, so the number must be wrong by a factor of 2, whatever is running.
+        let is_suitable = |host_count: usize| {
+            let count = self.choose_plane_count(host_count.min(max_host_count));
+            count == plane_count || self.plane_count.is_none() && count < 2 * plane_count && plane_count < 2 * count
         };
-        let evicted_routers = Vec::from_iter((0..previous_owners.len()).filter(has_evicted_owner));
-        let previous_hosts: BTreeSet<_> = previous_owners.iter().flatten().collect();
-        let mut workers: Vec<_> = candidates.iter().copied().collect();
-        workers.sort_by_key(|worker| {
-            (!previous_hosts.contains(worker), !previous_hosts.contains(worker) && !is_recipient(worker))
-        });
-        let max_host_count =
-            workers.iter().filter(|worker| previous_hosts.contains(worker) || is_recipient(worker)).count();
-        let host_count = MAX_SMALL_HOST_COUNT.max(topology.regions.len() / MIN_ROUTERS_PER_HOST);
-        let min_host_count = previous_hosts.len() + usize::from(!previous_hosts.iter().copied().any(is_recipient));
-        let mut partition = Partition::new(topology, host_count.clamp(min_host_count, max_host_count));
-        partition.recipients.retain(|&part| is_recipient(&workers[part]));
-        if previous_hosts.is_empty() {
-            for (router, part) in partition_graph(topology, partition.loads.len()).into_iter().flatten().enumerate() {
-                partition.assign_router(router, part);
-            }
-        } else {
-            for (router, owner) in previous_owners.iter().enumerate() {
-                if let Some(part) = owner.and_then(|owner| workers[..previous_hosts.len()].binary_search(&owner).ok()) {
-                    partition.assign_router(router, part);
-                }
-            }
-            // The first standby worker replaces an evicted one.
-            if previous_hosts.len() < partition.loads.len() {
-                evicted_routers.iter().for_each(|&router| partition.assign_router(router, previous_hosts.len()));
-            }
-            partition.distribute_unassigned_regions();
+        [kept_count + added.len(), recipients.len()].into_iter().any(is_suitable).then_some(())?;
+        if plane_count == 1 {
+            return Some(vec![self.shards.clone()]);
         }
-        partition.distribute_unassigned_routers();
-        if evicted_routers.is_empty() {
-            partition.fill_underloaded_parts(previous_hosts.len());
+        for &shard in added.into_iter().take(max_host_count.saturating_sub(kept_count)) {
+            let index = (0..plane_count).min_by_key(|&index| (removed_counts[index] <= 0, planes[index].len()))?;
+            planes[index].insert(shard);
+            removed_counts[index] -= 1;
         }
+        planes.iter().all(|shards| !shards.is_empty()).then_some(planes)
+    }
 
-        let owners =
-            Vec::from_iter(partition.parts.iter().map(|part| workers[part.expect("every router is assigned")]));
-        let members = owners.iter().map(|&shard| (shard, Member::default())).collect();
-        let mut placement = Self { owners, members };
-        for &TopologyLink { routers: [router, neighbor], .. } in &topology.links {
-            placement.connect_workers(placement.owners[router.index()], placement.owners[neighbor.index()]);
+    fn list_recipients(&self) -> Vec<ShardId> {
+        let recipients = Vec::from_iter(self.shards.iter().copied().filter(|&shard| (self.is_recipient)(shard)));
+        if recipients.is_empty() { self.shards.iter().copied().collect() } else { recipients }
+    }
+
+    /// Divides the first recipients into planes. Those of equal size share one partition of the routers.
+    fn create_planes(&self, topology: &Topology, max_host_count: usize) -> Vec<Vec<ShardId>> {
+        let (mut hosts, mut partitions) = (self.list_recipients(), BTreeMap::new());
+        hosts.truncate(max_host_count);
+        let plane_count = self.choose_plane_count(hosts.len());
+        let create_plane = |index: usize| {
+            let shards = &hosts[index * hosts.len() / plane_count..(index + 1) * hosts.len() / plane_count];
+            let parts = partitions.entry(shards.len()).or_insert_with(|| {
+                let parts = (0..shards.len() as u32).map(ShardId).collect();
+                assign_routers(topology, (&parts, shards.len()), |_| true, |_| None)
+            });
+            parts.iter().map(|part| shards[part.index()]).collect()
+        };
+        (0..plane_count).map(create_plane).collect()
+    }
+}
+
+impl Placement {
+    /// Assigns every router to one of `candidates` in each plane, deterministically.
+    pub fn compute<'a>(topology: &Topology, candidates: impl Into<Candidates<'a>>) -> Self {
+        Self::default().update(topology, candidates, |_| None)
+    }
+
+    /// As [`Self::compute`], but a router stays with the owners of the router that `find_previous_router` returns, unless such a
+    /// shard is gone, a new shard needs routers, or the number of planes changes.
+    pub fn update<'a>(
+        &self,
+        topology: &Topology,
+        candidates: impl Into<Candidates<'a>>,
+        find_previous_router: impl Fn(RouterId) -> Option<RouterId>,
+    ) -> Self {
+        let (candidates, router_count): (Candidates, _) = (candidates.into(), topology.regions.len());
+        assert!(!candidates.shards.is_empty(), "candidates must contain at least one shard");
+        let max_host_count = MAX_SMALL_HOST_COUNT.max(router_count / MIN_ROUTERS_PER_HOST);
+        let owners = match candidates.extend_planes(self, max_host_count) {
+            Some(planes) => {
+                let previous_routers = Vec::from_iter(RouterId::list_first(router_count).map(find_previous_router));
+                let update_plane = |(shards, owners): (_, &Vec<ShardId>)| {
+                    let get_previous_owner =
+                        |router: RouterId| owners.get(previous_routers[router.index()]?.index()).copied();
+                    assign_routers(topology, (shards, max_host_count), candidates.is_recipient, get_previous_owner)
+                };
+                planes.iter().zip(&self.owners).map(update_plane).collect()
+            }
+            None => candidates.create_planes(topology, max_host_count),
+        };
+        let (mut placement, mut pairs) = (Self::from_owners(owners), BTreeSet::new());
+        for owners in &placement.owners {
+            for link in &topology.links {
+                let [first, second] = link.routers.map(|router| owners[router.index()]);
+                pairs.extend((first != second).then_some((first, second)));
+            }
         }
+        pairs.into_iter().for_each(|(first, second)| placement.connect_workers(first, second));
+        placement.connect_planes();
         placement.connect_components();
         placement
     }
 
+    /// Returns a placement with no sessions.
+    pub fn from_owners(owners: Vec<Vec<ShardId>>) -> Self {
+        let mut members = BTreeMap::new();
+        for (index, shards) in (0..).zip(&owners) {
+            let plane = Plane { index, count: owners.len() as u32 };
+            for run in shards.chunk_by(|left, right| left == right) {
+                members.entry(run[0]).or_insert(Member { plane, neighbors: BTreeSet::new() });
+            }
+        }
+        Self { owners, members }
+    }
+
+    /// Returns the plane of `shard`, and the shard of each router there.
+    pub fn find_plane(&self, shard: ShardId) -> Option<(Plane, &[ShardId])> {
+        let plane = self.members.get(&shard)?.plane;
+        Some((plane, &self.owners[plane.index as usize]))
+    }
+
+    /// Lists the neighbors of `shard` that are in its plane.
+    pub fn list_plane_neighbors(&self, shard: ShardId) -> impl Iterator<Item = ShardId> {
+        self.members.get(&shard).into_iter().flat_map(|member| {
+            member.neighbors.iter().copied().filter(|neighbor| self.members[neighbor].plane == member.plane)
+        })
+    }
+
     /// Lists the routers of `shard`.
     pub fn list_routers(&self, shard: ShardId) -> impl Iterator<Item = RouterId> {
-        (0..).map(RouterId).zip(&self.owners).filter(move |&(_, &owner)| owner == shard).map(|(router, _)| router)
+        let owners = self.find_plane(shard).into_iter().flat_map(|(_, owners)| owners);
+        (0..).map(RouterId).zip(owners).filter(move |&(_, &owner)| owner == shard).map(|(router, _)| router)
+    }
+
+    /// Every shard gets sessions to other planes, so that the loss of a few shards separates no plane.
+    fn connect_planes(&mut self) {
+        let mut planes = vec![Vec::new(); self.owners.len()];
+        self.members.iter().for_each(|(&shard, member)| planes[member.plane.index as usize].push(shard));
+        let distances = (0..).map(|exponent| PLANE_DISTANCE_BASE.pow(exponent));
+        for distance in distances.take_while(|&distance| distance < planes.len()) {
+            for (shards, others) in planes.iter().zip(planes.iter().cycle().skip(distance)) {
+                shards
+                    .iter()
+                    .zip(others.iter().cycle())
+                    .for_each(|(&shard, &other)| self.connect_workers(shard, other));
+            }
+        }
     }
 
     fn connect_workers(&mut self, first: ShardId, second: ShardId) {
@@ -182,176 +224,5 @@ impl Placement {
         for index in 1..roots.len() {
             self.connect_workers(roots[index], roots[(index - 1) / 2]);
         }
-    }
-}
-
-/// A partial assignment of routers to parts, which are indexes into the list of hosts.
-struct Partition<'a> {
-    regions: &'a [usize],
-    region_routers: BTreeMap<usize, Vec<usize>>,
-    neighbors: Vec<Vec<usize>>,
-    parts: Vec<Option<usize>>,
-    loads: Vec<usize>,
-    /// The parts that may receive unassigned routers.
-    recipients: Vec<usize>,
-    /// A part gives routers away only while its load exceeds this.
-    donor_threshold: usize,
-}
-
-impl<'a> Partition<'a> {
-    fn new(topology: &'a Topology, part_count: usize) -> Self {
-        let router_count = topology.regions.len();
-        let mut neighbors = vec![Vec::new(); router_count];
-        for &TopologyLink { routers: [router, neighbor], .. } in &topology.links {
-            neighbors[router.index()].push(neighbor.index());
-            neighbors[neighbor.index()].push(router.index());
-        }
-        let mut region_routers = BTreeMap::<_, Vec<_>>::new();
-        for (router, &region) in topology.regions.iter().enumerate() {
-            region_routers.entry(region).or_default().push(router);
-        }
-        let (parts, loads) = (vec![None; router_count], vec![0; part_count]);
-        let recipients = (0..part_count).collect();
-        Self {
-            regions: &topology.regions,
-            region_routers,
-            neighbors,
-            parts,
-            loads,
-            recipients,
-            donor_threshold: usize::MAX,
-        }
-    }
-
-    fn assign_router(&mut self, router: usize, part: usize) {
-        if let Some(previous) = self.parts[router].replace(part) {
-            self.loads[previous] -= 1;
-        }
-        self.loads[part] += 1;
-    }
-
-    fn is_available(&self, router: usize, recipient: usize) -> bool {
-        self.parts[router].is_none_or(|part| part != recipient && self.loads[part] > self.donor_threshold)
-    }
-
-    /// Returns the loads that are within the tolerance of the mean.
-    fn get_balanced_loads(&self) -> RangeInclusive<usize> {
-        let mean_load = self.parts.len() / self.loads.len();
-        mean_load - mean_load / TOLERANCE_DIVISOR..=mean_load + mean_load / TOLERANCE_DIVISOR
-    }
-
-    /// Groups the routers of `part`, or the unassigned ones, by region. The largest group is first.
-    fn group_by_region(&self, part: Option<usize>) -> Vec<Vec<usize>> {
-        let select_routers =
-            |routers: &Vec<usize>| routers.iter().copied().filter(|&router| self.parts[router] == part).collect();
-        let mut groups: Vec<Vec<_>> = self.region_routers.values().map(select_routers).collect();
-        groups.retain(|routers| !routers.is_empty());
-        groups.sort_by_key(|routers| Reverse(routers.len()));
-        groups
-    }
-
-    /// Gives the unassigned routers of each region to one part that has capacity: the one with most of that region, or
-    /// else the least loaded.
-    fn distribute_unassigned_regions(&mut self) {
-        let max_load = *self.get_balanced_loads().end();
-        for routers in self.group_by_region(None) {
-            let region = &self.region_routers[&self.regions[routers[0]]];
-            let count_in_region = |part| region.iter().filter(|&&router| self.parts[router] == Some(part)).count();
-            let recipients =
-                self.recipients.iter().copied().filter(|&part| self.loads[part] + routers.len() <= max_load);
-            if let Some(part) = recipients.min_by_key(|&part| (Reverse(count_in_region(part)), self.loads[part])) {
-                routers.into_iter().for_each(|router| self.assign_router(router, part));
-            }
-        }
-    }
-
-    /// Returns the routers that the most loaded part has in one region, if moving them to `recipient` improves the
-    /// balance.
-    fn find_movable_region(&self, recipient: usize) -> Option<Vec<usize>> {
-        let (donor, balanced) =
-            ((0..self.loads.len()).max_by_key(|&part| self.loads[part])?, self.get_balanced_loads());
-        self.group_by_region(Some(donor)).into_iter().find(|routers| {
-            let load = self.loads[recipient] + routers.len();
-            load < self.loads[donor]
-                && load <= *balanced.end()
-                && self.loads[donor] - routers.len() >= *balanced.start()
-        })
-    }
-
-    /// Raises the least loaded parts to a common level.
-    fn distribute_unassigned_routers(&mut self) {
-        let mut recipients = self.recipients.clone();
-        recipients.sort_by_key(|&part| self.loads[part]);
-        let mut remaining_load = self.parts.len() - self.loads.iter().sum::<usize>();
-        let mut recipient_count = 0;
-        while recipients.get(recipient_count).is_some_and(|&part| self.loads[part] * recipient_count < remaining_load) {
-            remaining_load += self.loads[recipients[recipient_count]];
-            recipient_count += 1;
-        }
-        for (index, &part) in recipients[..recipient_count].iter().enumerate() {
-            let remaining_count = recipient_count - index;
-            let target = remaining_load.div_ceil(remaining_count);
-            let balanced = self.get_balanced_loads();
-            let tolerance = balanced.end().saturating_sub(target).min(target.saturating_sub(*balanced.start()));
-            self.grow_part(part, target, if remaining_count == 1 { 0 } else { tolerance });
-            remaining_load -= self.loads[part];
-        }
-    }
-
-    /// Moves routers from parts above the mean load to those from `first_new_part` on that are below half of it, in
-    /// whole regions if possible.
-    fn fill_underloaded_parts(&mut self, first_new_part: usize) {
-        let mean_load = self.parts.len() / self.loads.len();
-        self.donor_threshold = mean_load;
-        for part in first_new_part..self.loads.len() {
-            if self.loads[part] * 2 < mean_load {
-                while let Some(routers) = self.find_movable_region(part) {
-                    routers.into_iter().for_each(|router| self.assign_router(router, part));
-                }
-                let balanced = self.get_balanced_loads();
-                if self.loads[part] < *balanced.start() || self.loads.iter().any(|load| load > balanced.end()) {
-                    self.grow_part(part, mean_load, 0);
-                }
-            }
-        }
-    }
-
-    /// Adds regions up to the boundary nearest to `target`, and splits the last only if none is within `tolerance`.
-    fn grow_part(&mut self, part: usize, target: usize, tolerance: usize) {
-        // Links to the part minus other links: by how much taking the router shrinks the part's cut.
-        let mut gains: Vec<i64> = self.neighbors.iter().map(|neighbors| -(neighbors.len() as i64)).collect();
-        for router in (0..self.parts.len()).filter(|&router| self.parts[router] == Some(part)) {
-            self.neighbors[router].iter().for_each(|&neighbor| gains[neighbor] += 2);
-        }
-        while self.loads[part] < target {
-            let available = (0..self.parts.len()).filter(|&router| self.is_available(router, part));
-            let Some(seed) = available.max_by_key(|&router| self.rank_router(router, &gains)) else { return };
-            let region = self.regions[seed];
-            let available = self.region_routers[&region].iter().filter(|&&router| self.is_available(router, part));
-            let mut queue: BinaryHeap<_> = available.map(|&router| self.rank_router(router, &gains)).collect();
-            let (deficit, excess) =
-                (target - self.loads[part], (self.loads[part] + queue.len()).saturating_sub(target));
-            if deficit <= tolerance.min(excess) {
-                return;
-            }
-            let limit = if excess <= tolerance { target + excess } else { target };
-            while let Some((.., Reverse(router))) = queue.pop().filter(|_| self.loads[part] < limit) {
-                if !self.is_available(router, part) {
-                    continue;
-                }
-                self.assign_router(router, part);
-                for &neighbor in &self.neighbors[router] {
-                    gains[neighbor] += 2;
-                    if self.regions[neighbor] == region {
-                        queue.push(self.rank_router(neighbor, &gains));
-                    }
-                }
-            }
-        }
-    }
-
-    /// Prefers a router adjacent to the part, then the highest gain, then the lowest index.
-    fn rank_router(&self, router: usize, gains: &[i64]) -> (bool, i64, Reverse<usize>) {
-        (gains[router] > -(self.neighbors[router].len() as i64), gains[router], Reverse(router))
     }
 }

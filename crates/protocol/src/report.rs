@@ -10,7 +10,7 @@ use metaroute_engine::{FibEntry, Selection, ShardAudit};
 use metaroute_network::{DestinationId, Network, RouterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Connectivity, Outage, Placement, Roster, ShardId, StateKey, WorkerId};
+use crate::{Connectivity, Outage, Placement, Plane, Roster, ShardId, StateKey, WorkerId};
 
 /// The most (prefix, router) pairs in one [`Query::Routes`].
 pub const MAX_ROUTE_COUNT: usize = 4_000_000;
@@ -42,6 +42,7 @@ pub struct TableStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Convergence {
     pub view: ViewId,
+    pub plane: Plane,
     /// The neighbors in the placement that are connected in this view.
     pub peers: Vec<ShardId>,
     /// The other neighbors. One that is not stopped indicates a partition.
@@ -58,7 +59,7 @@ pub fn merge_tables(tables: &BTreeMap<ShardId, &TableStatus>, version: u64, epoc
         for peer in &convergence.peers {
             tables.get(peer)?.convergence.as_ref().filter(|other| other.view == convergence.view)?;
         }
-        audit.merge(&ShardAudit { totals: convergence.totals.clone(), ..ShardAudit::default() });
+        audit.merge(&ShardAudit::from_totals(convergence.plane, convergence.totals.clone()));
     }
     Some(audit.totals)
 }
@@ -124,8 +125,16 @@ pub struct ViewReport {
     /// The longest time on any member from the last disturbance to quiescence.
     pub convergence_time: Duration,
     pub audit: ShardAudit,
-    /// For [`Query::Routes`]: each live router's entry for each matching destination, in ascending order.
-    pub fib_entries: BTreeMap<RouterId, Vec<FibEntry>>,
+    /// For [`Query::Routes`]: those of each member.
+    pub fib_entries: Vec<ShardFibEntries>,
+}
+
+/// The entries of the live routers of one shard, for the destinations of a query that are in its plane.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShardFibEntries {
+    pub destinations: Vec<DestinationId>,
+    /// Each has one entry for each of `destinations`.
+    pub routers: Vec<(RouterId, Vec<FibEntry>)>,
 }
 
 impl ViewReport {
@@ -151,15 +160,31 @@ impl ViewReport {
         phase
     }
 
-    /// Assembles the paths for the `lookups` of the query from the next hops. `network` must be that of `self.epoch`.
+    /// Assembles the paths for the `lookups` of the query from the next hops. `network` must be that of `self.epoch`. A row is
+    /// omitted if the report lacks its router for some destination of its lookup.
     pub fn list_routes<'a>(&'a self, network: &'a Network, lookups: &'a [Lookup]) -> impl Iterator<Item = RouteRow> {
-        let destinations = find_destinations(network, lookups);
-        let get_version = |router| self.fib_entries.contains_key(&router).then_some(self.version);
-        metaroute_analysis::list_routes(network, lookups, get_version, move |router, destination| {
-            match (self.fib_entries.get(&router), destinations.binary_search(&destination)) {
-                (Some(entries), Ok(index)) => entries[index].clone(),
-                _ => Selection::Prohibited.into(),
+        let (destinations, router_count) = (find_destinations(network, lookups), network.router_count());
+        let (mut entries, mut is_hosted) = (vec![None; destinations.len() * router_count], vec![false; router_count]);
+        let find_row = move |destination| destinations.binary_search(&destination).ok().map(|row| row * router_count);
+        for shard in &self.fib_entries {
+            let rows = Vec::from_iter(shard.destinations.iter().map(|&destination| find_row(destination)));
+            for (router, values) in &shard.routers {
+                is_hosted[router.index()] = true;
+                let cells = rows.iter().zip(values).filter_map(|(row, value)| Some(((*row)? + router.index(), value)));
+                cells.for_each(|(index, value)| entries[index] = Some(value));
             }
+        }
+        let find_entry =
+            Arc::new(move |router: RouterId, destination| entries[find_row(destination)? + router.index()]);
+        let get_version = {
+            let find_entry = find_entry.clone();
+            move |router: RouterId, destinations: &[DestinationId]| {
+                let has_routes = destinations.iter().all(|&destination| find_entry(router, destination).is_some());
+                (is_hosted[router.index()] && has_routes).then_some(self.version)
+            }
+        };
+        metaroute_analysis::list_routes(network, lookups, get_version, move |router, destination| {
+            find_entry(router, destination).map_or(Selection::Prohibited.into(), FibEntry::clone)
         })
     }
 }

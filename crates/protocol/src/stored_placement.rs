@@ -1,4 +1,4 @@
-//! The encoding of a [`Placement`], which is that of release 0.6.0.
+//! The encoding of a [`Placement`], which with one plane is that of release 0.6.0.
 //!
 //! That release had no roster: each shard was on the worker of the same number, and standbys were members without routers.
 
@@ -6,10 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, BlobError, Host, LogPosition, Member, Placement, Roster, ShardId, WorkerId};
+use crate::{Blob, BlobError, Host, LogPosition, Placement, Roster, ShardId, SharedValue, WorkerId};
+
+const PLANE_SEPARATOR: ShardId = ShardId(u32::MAX);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredPlacement {
+    /// Those of each plane, with [`PLANE_SEPARATOR`] between two planes.
     owners: Vec<ShardId>,
     /// The address, which later releases leave empty, and the neighbors.
     members: BTreeMap<ShardId, (String, BTreeSet<ShardId>)>,
@@ -18,19 +21,29 @@ pub(crate) struct StoredPlacement {
 impl From<Placement> for StoredPlacement {
     fn from(Placement { owners, members }: Placement) -> Self {
         let members = members.into_iter().map(|(shard, member)| (shard, (String::new(), member.neighbors)));
-        Self { owners, members: members.collect() }
+        Self { owners: owners.join(&PLANE_SEPARATOR), members: members.collect() }
     }
 }
 
 impl From<StoredPlacement> for Placement {
-    fn from(StoredPlacement { owners, mut members }: StoredPlacement) -> Self {
-        let shards = BTreeSet::from_iter(owners.iter().copied());
-        members.retain(|shard, _| shards.contains(shard));
-        let members =
-            members.into_iter().map(|(shard, (_, neighbors))| (shard, Member { neighbors: &neighbors & &shards }));
-        let mut placement = Self { owners, members: members.collect() };
+    fn from(StoredPlacement { owners, members }: StoredPlacement) -> Self {
+        let mut placement = Self::from_owners(owners.split(|&shard| shard == PLANE_SEPARATOR).map(Vec::from).collect());
+        let shards = BTreeSet::from_iter(placement.members.keys().copied());
+        for (shard, (_, neighbors)) in members {
+            placement.members.entry(shard).and_modify(|member| member.neighbors = &neighbors & &shards);
+        }
         placement.connect_components();
         placement
+    }
+}
+
+impl SharedValue for Placement {
+    fn build_tree(&self) -> Blob {
+        Blob::encode(self)
+    }
+
+    fn decode_tree(blob: &Blob) -> Option<Self> {
+        blob.decode().ok()
     }
 }
 
@@ -52,6 +65,7 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Member;
 
     #[test]
     fn standbys_of_an_old_placement_are_in_its_roster_but_in_no_shard() {
@@ -65,8 +79,9 @@ mod tests {
             members: members.into(),
         });
         let placement: Placement = blob.decode().unwrap();
-        let expected = [(1, 3), (3, 1)]
-            .map(|(shard, neighbor)| (ShardId(shard), Member { neighbors: [ShardId(neighbor)].into() }));
+        let expected = [(1, 3), (3, 1)].map(|(shard, neighbor)| {
+            (ShardId(shard), Member { neighbors: [ShardId(neighbor)].into(), ..Member::default() })
+        });
         assert_eq!(placement.members, expected.into());
         assert_eq!(Blob::encode(&placement).decode::<Placement>().unwrap(), placement);
 

@@ -3,29 +3,30 @@
 use std::collections::BTreeSet;
 
 use metaroute_network::{GeneratorOptions, RouterId, generate_network};
-use metaroute_protocol::{Placement, ShardId, Topology, TopologyLink};
+use metaroute_protocol::{Blob, Candidates, Placement, ShardId, Topology, TopologyLink};
 
 fn create_topology() -> Topology {
     let options = GeneratorOptions { destination_count: 10, ..GeneratorOptions::default() };
     Topology::from(&generate_network(options).unwrap().files.parse().unwrap())
 }
 
-fn place_routers(topology: &Topology, numbers: impl Iterator<Item = u32>, previous: &[ShardId]) -> Placement {
-    let shards = numbers.map(ShardId).collect();
-    let placement = Placement::compute(topology, &shards, |router| previous.get(router.index()).copied());
-    let hosts = BTreeSet::from_iter(&placement.owners);
+fn place_routers(topology: &Topology, numbers: impl Iterator<Item = u32>, previous: &Placement) -> Placement {
+    let shards = BTreeSet::from_iter(numbers.map(ShardId));
+    let placement = previous.update(topology, &shards, Some);
+    let hosts = BTreeSet::from_iter(placement.owners.iter().flatten());
     assert_eq!(
         hosts.len(),
         shards.len().min(topology.regions.len()).min(32.max(topology.regions.len() / 150)),
         "the other workers stand by"
     );
-    let mean_load = topology.regions.len() as f64 / hosts.len() as f64;
     assert!(hosts.iter().copied().eq(placement.members.keys()), "every shard must have a router");
     for &worker in hosts {
+        let plane_size = BTreeSet::from_iter(placement.find_plane(worker).unwrap().1).len();
+        let mean_load = topology.regions.len() as f64 / plane_size as f64;
         let load = placement.list_routers(worker).count() as f64;
         assert!((0.5 * mean_load..=1.0 + 1.25 * mean_load).contains(&load), "load {load}, mean load {mean_load}");
     }
-    let (mut visited, mut stack) = (BTreeSet::new(), vec![placement.owners[0]]);
+    let (mut visited, mut stack) = (BTreeSet::new(), vec![placement.owners[0][0]]);
     while let Some(worker) = stack.pop() {
         if visited.insert(worker) {
             stack.extend(&placement.members[&worker].neighbors);
@@ -40,7 +41,7 @@ fn count_cut_links<T: Eq>(topology: &Topology, labels: &[T]) -> usize {
 }
 
 fn list_moves(before: &Placement, after: &Placement) -> Vec<(ShardId, ShardId)> {
-    before.owners.iter().copied().zip(after.owners.iter().copied()).filter(|(old, new)| old != new).collect()
+    before.owners.concat().into_iter().zip(after.owners.concat()).filter(|(old, new)| old != new).collect()
 }
 
 #[test]
@@ -49,19 +50,22 @@ fn any_number_of_workers_is_balanced_and_connected() {
     let uneven =
         Topology { regions: topology.regions.iter().map(|&region| region.min(5)).collect(), ..topology.clone() };
     for worker_count in [1, 2, 7, 8, 39, 64, 1000] {
-        place_routers(&topology, 1..=worker_count, &[]);
-        place_routers(&uneven, 1..=worker_count, &[]);
+        place_routers(&topology, 1..=worker_count, &Placement::default());
+        place_routers(&uneven, 1..=worker_count, &Placement::default());
     }
-    place_routers(&Topology { regions: vec![0; 3], links: Vec::new() }, 1..=10, &[]);
+    place_routers(&Topology { regions: vec![0; 3], links: Vec::new() }, 1..=10, &Placement::default());
 }
 
 #[test]
 fn few_links_are_cut_with_or_without_regions() {
     let topology = create_topology();
     let border_link_count = count_cut_links(&topology, &topology.regions);
-    assert!(count_cut_links(&topology, &place_routers(&topology, 1..=8, &[]).owners) < border_link_count);
+    assert!(
+        count_cut_links(&topology, &place_routers(&topology, 1..=8, &Placement::default()).owners[0])
+            < border_link_count
+    );
     let unlabeled = Topology { regions: vec![0; topology.regions.len()], ..topology };
-    let cut_count = count_cut_links(&unlabeled, &place_routers(&unlabeled, 1..=8, &[]).owners);
+    let cut_count = count_cut_links(&unlabeled, &place_routers(&unlabeled, 1..=8, &Placement::default()).owners[0]);
     assert!(cut_count < unlabeled.links.len() / 10, "{cut_count} links are cut");
 }
 
@@ -69,11 +73,11 @@ fn few_links_are_cut_with_or_without_regions() {
 fn only_the_routers_of_an_added_or_evicted_worker_move() {
     let topology = create_topology();
     for worker_count in [8, 1000] {
-        let before = place_routers(&topology, 1..=worker_count, &[]);
-        assert_eq!(place_routers(&topology, 1..=worker_count, &before.owners), before);
-        let added = place_routers(&topology, 1..=worker_count + 1, &before.owners);
+        let before = place_routers(&topology, 1..=worker_count, &Placement::default());
+        assert_eq!(place_routers(&topology, 1..=worker_count, &before), before);
+        let added = place_routers(&topology, 1..=worker_count + 1, &before);
         assert!(list_moves(&before, &added).iter().all(|&(_, new)| new == ShardId(worker_count + 1)));
-        let evicted = place_routers(&topology, 2..=worker_count, &before.owners);
+        let evicted = place_routers(&topology, 2..=worker_count, &before);
         assert!(list_moves(&before, &evicted).iter().all(|&(old, _)| old == ShardId(1)));
     }
 }
@@ -84,8 +88,8 @@ fn regions_stay_whole_while_workers_are_added_and_evicted() {
     let region_count = BTreeSet::from_iter(&topology.regions).len();
     let mut placement = Placement::default();
     for workers in [1..=9, 2..=9, 2..=10, 3..=10, 4..=10, 4..=11, 4..=12, 5..=12] {
-        placement = place_routers(&topology, workers, &placement.owners);
-        assert_eq!(BTreeSet::from_iter(topology.regions.iter().zip(&placement.owners)).len(), region_count);
+        placement = place_routers(&topology, workers, &placement);
+        assert_eq!(BTreeSet::from_iter(topology.regions.iter().zip(&placement.owners[0])).len(), region_count);
     }
 }
 
@@ -104,8 +108,8 @@ fn regions_stay_whole_if_other_networks_attach_to_several() {
         );
     }
     for worker_count in [16, 50, 72, 100] {
-        let placement = place_routers(&topology, 1..=worker_count, &[]);
-        let pairs = topology.regions.iter().zip(&placement.owners).take(internal_count as usize);
+        let placement = place_routers(&topology, 1..=worker_count, &Placement::default());
+        let pairs = topology.regions.iter().zip(&placement.owners[0]).take(internal_count as usize);
         assert_eq!(BTreeSet::from_iter(pairs).len(), region_count, "{worker_count} workers");
     }
 }
@@ -119,9 +123,9 @@ fn uneven_loads_move_no_router_between_the_remaining_workers() {
         let topology = Topology { regions: owners.iter().map(|&owner| owner as usize).collect(), links: Vec::new() };
         let change_workers = |before: &Placement, last_worker: u32| {
             let shards = (1..=last_worker).filter(|&worker| worker != 2).map(ShardId);
-            Placement::compute(&topology, &shards.collect(), |router| Some(before.owners[router.index()]))
+            before.update(&topology, &BTreeSet::from_iter(shards), Some)
         };
-        let before = Placement { owners: owners.into_iter().map(ShardId).collect(), ..Placement::default() };
+        let before = Placement::from_owners(vec![owners.into_iter().map(ShardId).collect()]);
         let evicted = change_workers(&before, worker_count);
         assert_eq!(BTreeSet::from_iter(list_moves(&before, &evicted).iter().map(|&(old, _)| old)), [ShardId(2)].into());
         let added = change_workers(&evicted, worker_count + 1);
@@ -133,12 +137,37 @@ fn uneven_loads_move_no_router_between_the_remaining_workers() {
 fn routers_of_an_evicted_worker_move_only_to_recipients() {
     let topology = Topology { regions: (0..640).map(|router| router / 5).collect(), links: Vec::new() };
     for (worker_count, recipient) in [(4, ShardId(3)), (34, ShardId(3)), (34, ShardId(34))] {
-        let before = place_routers(&topology, 1..=worker_count, &[]);
-        let shards = (2..=worker_count).map(ShardId).collect();
-        let get_owner = |router: RouterId| Some(before.owners[router.index()]);
-        let after = Placement::compute_with_recipients(&topology, &shards, |worker| worker == recipient, get_owner);
+        let before = place_routers(&topology, 1..=worker_count, &Placement::default());
+        let shards = BTreeSet::from_iter((2..=worker_count).map(ShardId));
+        let update_placement = |is_recipient: &dyn Fn(ShardId) -> bool| {
+            before.update(&topology, Candidates { shards: &shards, is_recipient, plane_count: None }, Some)
+        };
+        let after = update_placement(&|worker| worker == recipient);
         assert_eq!(BTreeSet::from_iter(list_moves(&before, &after)), [(ShardId(1), recipient)].into());
-        let expected = Placement::compute(&topology, &shards, get_owner);
-        assert_eq!(Placement::compute_with_recipients(&topology, &shards, |_| false, get_owner), expected);
+        assert_eq!(update_placement(&|_| false), update_placement(&|_| true));
     }
+}
+
+#[test]
+fn over_32_hosts_form_planes_whose_number_changes_only_by_a_factor_of_two() {
+    let topology = Topology { regions: (0..12_000).map(|router| router / 50).collect(), links: Vec::new() };
+    let mut placement = Placement::default();
+    for (worker_count, plane_count) in [(32, 1), (33, 8), (63, 8), (64, 16), (100, 16), (32, 1)] {
+        placement = place_routers(&topology, 1..=worker_count, &placement);
+        assert_eq!(placement.owners.len(), plane_count, "{worker_count} workers");
+        assert_eq!(Blob::encode(&placement).decode::<Placement>().unwrap(), placement);
+    }
+}
+
+#[test]
+fn an_added_or_evicted_worker_changes_one_plane() {
+    let topology = create_topology();
+    let before = place_routers(&topology, 1..=36, &Placement::default());
+    for (workers, changed_plane) in [(1..=37, 0), (1..=35, 8), (2..=37, 0)] {
+        let after = place_routers(&topology, workers, &before);
+        let changed_planes = (0..9).filter(|&plane| before.owners[plane] != after.owners[plane]);
+        assert_eq!(Vec::from_iter(changed_planes), [changed_plane]);
+    }
+    let max_neighbor_count = before.members.values().map(|member| member.neighbors.len()).max();
+    assert!(max_neighbor_count <= Some(3 + 4), "each shard has the others of its plane, and four of other planes");
 }

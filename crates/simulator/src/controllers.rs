@@ -71,7 +71,7 @@ pub(crate) struct Controllers {
     /// Every job that leaders have sent.
     pub(crate) sent_jobs: Vec<(WorkerId, JobRequest)>,
     initial_worker_count: u32,
-    initial_standby_count: u32,
+    settings: Settings,
     position: LogPosition,
     pub(crate) term: u64,
     election_count: u64,
@@ -85,8 +85,8 @@ pub(crate) struct Controllers {
 }
 
 impl Controllers {
-    pub(crate) fn new(initial_worker_count: u32, initial_standby_count: u32) -> Self {
-        Self { initial_worker_count, initial_standby_count, ..Self::default() }
+    pub(crate) fn new(initial_worker_count: u32, settings: Settings) -> Self {
+        Self { initial_worker_count, settings, ..Self::default() }
     }
 
     pub(crate) fn count_clients(&self) -> usize {
@@ -106,7 +106,7 @@ impl Controllers {
             format_version: 1,
             cluster_id: String::new(),
             admin_token_sha256: String::new(),
-            settings: Settings { standby_count: self.initial_standby_count, ..Settings::default() },
+            settings: self.settings,
             nodes: (1..=self.initial_worker_count).map(WorkerId).map(create_node).collect(),
             path: Default::default(),
         }

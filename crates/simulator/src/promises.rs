@@ -13,6 +13,7 @@ use metaroute_protocol::{
     WorkerId,
 };
 use metaroute_testing::Oracle;
+use metaroute_transport::Settings;
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};
@@ -54,7 +55,21 @@ impl Cluster {
         network: &Network,
         (worker_count, standby_count): (u32, u32),
     ) -> Self {
-        let mut cluster = Self::start(seed, Controllers::new(worker_count, standby_count), worker_count);
+        Self::deploy_with_settings(
+            seed,
+            policy,
+            network,
+            (worker_count, Settings { standby_count, ..Settings::default() }),
+        )
+    }
+
+    pub(crate) fn deploy_with_settings(
+        seed: u64,
+        policy: &Policy,
+        network: &Network,
+        (worker_count, settings): (u32, Settings),
+    ) -> Self {
+        let mut cluster = Self::start(seed, Controllers::new(worker_count, settings), worker_count);
         cluster.elect_leader();
         cluster.start_rollout(policy, Some(network), 90.0);
         cluster.wait_for_clients();

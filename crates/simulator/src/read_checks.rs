@@ -75,8 +75,24 @@ impl Cluster {
         }
         let intent = &self.intents[&(report.version, report.epoch)];
         intent.assert_report(report, query);
-        let network = if audit.is_complete { &intent.network } else { &state.to_intent().unwrap().network };
-        Oracle::solve(&intent.policy.program, network).assert_totals(&report.audit.to_totals());
+        if audit.is_complete {
+            return Oracle::solve(&intent.policy.program, &intent.network).assert_totals(&report.audit.to_totals());
+        }
+        if let Some(reduced) = state.to_intent(None).unwrap() {
+            return Oracle::solve(&intent.policy.program, &reduced.network).assert_totals(&report.audit.to_totals());
+        }
+        assert!(intent.placement.owners.len() > 1, "the routes of one plane are those of one network");
+        let connectivity = &report.connectivity;
+        let oracles =
+            intent.solve_component(&connectivity.members, |shard, peer| connectivity.is_connected(shard, peer));
+        for destination in intent.network.list_destinations().take(4) {
+            if let Some(reduced) = state.to_intent(Some(intent.network.get_prefix(destination).addr())).unwrap() {
+                let [actual, expected] =
+                    [&Oracle::solve(&intent.policy.program, &reduced.network), oracles.find_plane(destination)]
+                        .map(|oracle| oracle.sum_totals(&[destination]));
+                assert_eq!(actual, expected);
+            }
+        }
     }
 }
 

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use metaroute_network::{Event, Network, RouterId};
+use metaroute_analysis::Lookup;
+use metaroute_network::{DestinationId, Event, Network, RouterId};
 use metaroute_policy::{Policy, compile};
 use metaroute_protocol::*;
 use metaroute_testing::Oracle;
@@ -16,6 +17,24 @@ pub(crate) struct Intent {
     pub(crate) policy: Arc<Policy>,
     pub(crate) network: Network,
     pub(crate) placement: Placement,
+}
+
+/// The destinations of each plane, with the solution of the network that the plane has.
+pub(crate) struct PlaneOracles {
+    planes: Vec<(Vec<DestinationId>, Oracle)>,
+}
+
+impl PlaneOracles {
+    pub(crate) fn find_plane(&self, destination: DestinationId) -> &Oracle {
+        &self.planes.iter().find(|(destinations, _)| destinations.contains(&destination)).unwrap().1
+    }
+
+    /// Asserts that `totals` has the oracles' counts and digest, and no violation.
+    #[track_caller]
+    pub(crate) fn assert_totals(&self, totals: &Totals) {
+        let expected = self.planes.iter().map(|(destinations, oracle)| oracle.sum_totals(destinations)).sum();
+        assert_eq!(Totals { route_change_count: 0, class_count: 0, ..totals.clone() }, expected);
+    }
 }
 
 impl Intent {
@@ -34,13 +53,21 @@ impl Intent {
             self.solve_component(&connectivity.members, |worker, peer| connectivity.is_connected(worker, peer));
         oracle.assert_totals(&report.audit.to_totals());
         let Query::Routes(lookups, _) = query else { return };
-        let is_hosted = |router: RouterId| connectivity.members.contains(&self.placement.owners[router.index()]);
-        let is_live = |&router: &RouterId| network.is_router_live(router) && is_hosted(router);
+        let count_routers = |lookup: &Lookup| {
+            let destinations = lookup.find_destinations(network);
+            let is_live = |&router: &RouterId| {
+                let is_live_in = |oracle: &Oracle| oracle.network().is_router_live(router);
+                oracle.planes.iter().any(|(_, oracle)| is_live_in(oracle))
+                    && destinations.iter().all(|&destination| is_live_in(oracle.find_plane(destination)))
+            };
+            network.list_routers().filter(is_live).count()
+        };
         let rows: Vec<_> = report.list_routes(network, lookups).collect();
-        assert_eq!(rows.len(), lookups.len() * network.list_routers().filter(is_live).count());
+        assert_eq!(rows.len(), lookups.iter().map(count_routers).sum::<usize>());
         for row in rows {
             let router = network.find_router(&row.router).unwrap();
-            let arcs = oracle.get_path(router, network.find_destination(&row.prefix).unwrap());
+            let destination = network.find_destination(&row.prefix).unwrap();
+            let arcs = oracle.find_plane(destination).get_path(router, destination);
             let senders = arcs.iter().flatten().map(|&arc| network.get_sender(arc));
             let path = arcs.is_some().then_some(router).into_iter().chain(senders);
             assert_eq!(
@@ -56,16 +83,20 @@ impl Intent {
         &self,
         members: &BTreeSet<ShardId>,
         is_connected: impl Fn(ShardId, ShardId) -> bool,
-    ) -> Oracle {
-        let (mut network, owners) = (self.network.clone(), &self.placement.owners);
-        for (router, _) in (0..).map(RouterId).zip(owners).filter(|(_, owner)| !members.contains(owner)) {
-            network.apply(&Event::RouterCrash { router: network.get_router_name(router).to_owned() }).unwrap();
-        }
-        Oracle::solve_subgraph(&self.policy.program, &network, |arc| {
-            let [receiver, sender] =
-                [network.get_receiver(arc), network.get_sender(arc)].map(|router| owners[router.index()]);
-            receiver == sender || is_connected(receiver, sender)
-        })
+    ) -> PlaneOracles {
+        let solve_plane = |(index, owners): (u32, &Vec<ShardId>)| {
+            let mut network = self.network.clone();
+            for (router, _) in (0..).map(RouterId).zip(owners).filter(|(_, owner)| !members.contains(owner)) {
+                network.apply(&Event::RouterCrash { router: network.get_router_name(router).to_owned() }).unwrap();
+            }
+            let oracle = Oracle::solve_subgraph(&self.policy.program, &network, |arc| {
+                let [receiver, sender] =
+                    [network.get_receiver(arc), network.get_sender(arc)].map(|router| owners[router.index()]);
+                receiver == sender || is_connected(receiver, sender)
+            });
+            (Plane { index, count: self.placement.owners.len() as u32 }.list_destinations(&network), oracle)
+        };
+        PlaneOracles { planes: (0..).zip(&self.placement.owners).map(solve_plane).collect() }
     }
 }
 

@@ -43,6 +43,10 @@ impl Oracle {
         Self { network: network.clone(), routes: routes.collect(), is_usable }
     }
 
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
     /// `None` if `destination` is prohibited at `router`, or `router` is not live.
     pub fn get_route(&self, router: RouterId, destination: DestinationId) -> Option<&OracleRoute> {
         self.routes[destination.index()][router.index()].as_ref()
@@ -122,9 +126,14 @@ impl Oracle {
 
     /// Sums over all destinations. The digest is computed from the names, not from the network's cached hashes.
     pub fn compute_totals(&self) -> Totals {
+        self.sum_totals(&Vec::from_iter(self.network.list_destinations()))
+    }
+
+    /// As [`Self::compute_totals`], for `destinations` alone.
+    pub fn sum_totals(&self, destinations: &[DestinationId]) -> Totals {
         let network = &self.network;
         let mut totals = Totals::default();
-        for (prefix, routes) in network.prefixes().iter().zip(&self.routes) {
+        for (prefix, routes) in destinations.iter().map(|&id| (network.get_prefix(id), &self.routes[id.index()])) {
             let prefix_hash = hash_text(&prefix.to_string()) | 1;
             for (router, route) in (0..).map(RouterId).zip(routes).filter(|&(router, _)| network.is_router_live(router))
             {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::HashSet,
     net::SocketAddr,
-    num::NonZeroUsize,
+    num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -39,7 +39,7 @@ pub struct ClusterConfig {
 /// A lease is a part of the replacement timeout, and must outlast several renewals.
 const MIN_REPLACEMENT_TIMEOUT_MS: u64 = 8000;
 
-/// Timeouts, and numbers of threads and standbys.
+/// Timeouts, and numbers of threads, standbys and planes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -57,6 +57,8 @@ pub struct Settings {
     pub thread_count: Option<NonZeroUsize>,
     /// The least number of workers of a new cluster that get no routers.
     pub standby_count: u32,
+    /// The number of parts into which a new cluster divides the destinations; by default it follows the number of hosts.
+    pub plane_count: Option<NonZeroU32>,
 }
 
 impl Default for Settings {
@@ -69,6 +71,7 @@ impl Default for Settings {
             connect_timeout_ms: 5000,
             thread_count: None,
             standby_count: 0,
+            plane_count: None,
         }
     }
 }

@@ -119,7 +119,7 @@ pub(crate) fn compute_routes(network: &Network, sources: &Sources) -> Routes {
     list_routes(
         network,
         &lookups,
-        |router| network.is_router_live(router).then_some(1),
+        |router, _| network.is_router_live(router).then_some(1),
         |router, destination| simulation.get_fib_entry(router, destination),
     )
     .map(|row| ((row.prefix, row.router), row.path.split_whitespace().map(str::to_owned).collect()))

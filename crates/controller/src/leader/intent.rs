@@ -11,11 +11,12 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{Event, EventScript, Network};
 use metaroute_policy::Sources;
 use metaroute_protocol::{
-    Blob, BlobId, BlobStore, EncodedJob, NetworkCache, NetworkReference, Placement, ShardId, Topology, Verdict,
+    Blob, BlobId, BlobStore, Candidates, EncodedJob, NetworkCache, NetworkReference, Placement, ShardId, Topology,
+    Verdict,
 };
 use quick_cache::sync::Cache;
 
-use crate::state::State;
+use crate::state::{Fleet, State};
 
 /// By their text, which outlasts many intents.
 static STORED_ASSERTIONS: LazyLock<Cache<String, Assertions>> = LazyLock::new(|| Cache::new(2));
@@ -98,6 +99,8 @@ impl Intent {
         });
         let mut blobs = current.map(|current| current.blobs.clone()).unwrap_or_default();
         let event_batches = vec![blobs.insert(Blob::encode(&kept))];
+        let (placement, workers) = (current.map(|current| &current.placement), state.workers.keys().copied());
+        let shards = state.fleet.list_candidate_shards(placement, workers, state.workers.len());
         Ok(Self {
             version: state.get_committed_version(),
             policy: current.map(|current| current.policy.clone()).unwrap_or_default(),
@@ -105,11 +108,7 @@ impl Intent {
             assertions: state.assertions.clone(),
             placement: compute_placement(
                 &network,
-                &state.fleet.list_candidate_shards(
-                    current.map(|current| &current.placement),
-                    state.workers.keys().copied(),
-                    state.workers.len(),
-                ),
+                (&shards, &state.fleet),
                 |id| !stopped_shards.contains(&id),
                 current,
             ),
@@ -243,15 +242,17 @@ impl JobPlan {
     }
 }
 
-/// Places the routers of `network`. A router keeps the shard of the router of the same name in `current`.
+/// Places the routers of `network`. A router keeps the shards of the router of the same name in `current`.
 pub(super) fn compute_placement(
     network: &Network,
-    shards: &BTreeSet<ShardId>,
+    (shards, fleet): (&BTreeSet<ShardId>, &Fleet),
     is_recipient: impl Fn(ShardId) -> bool,
     current: Option<&Intent>,
 ) -> Placement {
     tracing::info!(router_count = network.router_count(), shard_count = shards.len(), "placing routers");
-    Placement::compute_with_recipients(&Topology::from(network), shards, is_recipient, |router| {
-        Some(current?.placement.owners[current?.network.find_router(network.get_router_name(router))?.index()])
+    let candidates = Candidates { shards, is_recipient: &is_recipient, plane_count: fleet.plane_count };
+    let Some(current) = current else { return Placement::compute(&Topology::from(network), candidates) };
+    current.placement.update(&Topology::from(network), candidates, |router| {
+        current.network.find_router(network.get_router_name(router))
     })
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Blob, Host, NodeState, ShardId, WorkerAction, WorkerId, WorkerRequest};
-use metaroute_transport::{NodeId, Role};
+use metaroute_transport::{NodeId, Role, Settings};
 
 use super::Leader;
 use super::acknowledgments::{check_connections, check_health};
@@ -21,8 +21,9 @@ impl Leader {
             address: node.address.clone(),
             api_address: node.api_address.clone(),
         }));
-        let standby_count = self.options.config.settings.standby_count;
+        let Settings { standby_count, plane_count, .. } = self.options.config.settings;
         changes.extend((!changes.is_empty() && standby_count > 0).then_some(Change::SetMinStandbyCount(standby_count)));
+        changes.extend(plane_count.filter(|_| !changes.is_empty()).map(Change::SetPlaneCount));
         changes
     }
 
@@ -129,7 +130,7 @@ impl Leader {
             let shards = fleet.list_candidate_shards(Some(&intent.placement), [id].into_iter(), worker_count);
             let placement = compute_placement(
                 &intent.network,
-                &shards,
+                (&shards, fleet),
                 |shard| shard == id.to_shard() || self.is_shard_running(shard),
                 Some(intent),
             );
@@ -165,8 +166,12 @@ impl Leader {
         if let Some(successor) = successor {
             changes.push(Change::SetHost { shard, host: Some(hosts[&shard].move_to(successor)) });
         } else if !shards.is_empty() {
-            let placement =
-                compute_placement(&intent.network, &shards, |shard| self.is_shard_running(shard), Some(intent));
+            let placement = compute_placement(
+                &intent.network,
+                (&shards, &self.state.fleet),
+                |shard| self.is_shard_running(shard),
+                Some(intent),
+            );
             changes.extend(set_placement(Blob::encode(&placement)));
         }
         changes

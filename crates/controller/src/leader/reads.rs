@@ -1,13 +1,16 @@
 //! Reads of the running network. One worker answers for its component, and the leader joins the components.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
+use metaroute_analysis::Lookup;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Event;
 use metaroute_protocol::{
-    Blob, ControllerMessage, LocalReport, NodeState, Outage, Query, RETURN_TIMEOUT, ReadError, ReadId, ReadRequest,
-    Roster, ShardId, StateKey, TableStatus, ViewReport, WorkerId,
+    Blob, ControllerMessage, LocalReport, NodeState, Plane, PlaneOutage, Query, RETURN_TIMEOUT, ReadError, ReadId,
+    ReadRequest, Roster, ShardId, StateKey, TableStatus, ViewReport, WorkerId,
 };
 
 use super::{Intent, Leader, Output, Response};
@@ -28,20 +31,39 @@ impl RunningState {
         Self { local: LocalReport { report, network, placement, roster }, intent }
     }
 
-    /// Returns the intent without the routers and links that this state lacks. A network has one stable state, so a
-    /// job on that intent computes the routes that were read.
-    pub fn to_intent(&self) -> ApiResult<Arc<Intent>> {
-        let Outage { routers, links, .. } = self.local.describe_outage();
-        let events: Vec<_> = (routers.into_iter().map(|router| Event::RouterCrash { router }))
-            .chain(links.into_iter().map(|[router, neighbor]| Event::LinkDown { router, neighbor }))
+    /// Returns the intent without the routers and links that this state lacks for the destinations that contain `address`, or
+    /// for all. A network has one stable state, so a job on that intent computes the routes that were read. Returns `None` if the
+    /// planes of those destinations lack different ones.
+    pub fn to_intent(&self, address: Option<IpAddr>) -> ApiResult<Option<Arc<Intent>>> {
+        let LocalReport { report, network, placement, .. } = &self.local;
+        let find_outage = |owners: &Vec<_>| report.connectivity.find_plane_outage(network, owners);
+        let mut outages = Vec::from_iter(placement.owners.iter().map(find_outage));
+        if let Some(address) = address.filter(|_| !outages.iter().all_equal()) {
+            let (destinations, count) = (Lookup::Address(address).find_destinations(network), outages.len() as u32);
+            let mut planes = (0..count).map(|index| Plane { index, count }.list_destinations(network));
+            outages.retain(|_| {
+                planes.next().is_some_and(|members| destinations.iter().any(|id| members.binary_search(id).is_ok()))
+            });
+        }
+        if !outages.iter().all_equal() {
+            return Ok(None);
+        }
+        let (PlaneOutage { routers, arcs }, get_name) =
+            (outages.pop().unwrap_or_default(), |router| network.get_router_name(router).to_owned());
+        let fail_link = |arc| Event::LinkDown {
+            router: get_name(network.get_receiver(arc)),
+            neighbor: get_name(network.get_sender(arc)),
+        };
+        let events: Vec<_> = (routers.into_iter().map(|router| Event::RouterCrash { router: get_name(router) }))
+            .chain(arcs.into_iter().map(fail_link))
             .collect();
         if events.is_empty() {
-            return Ok(self.intent.clone());
+            return Ok(Some(self.intent.clone()));
         }
         let mut intent = Intent::clone(&self.intent);
         events.iter().try_for_each(|event| intent.network.apply(event)).map_err(ApiError::internal)?;
         intent.reference.event_batches.push(intent.blobs.insert(Blob::encode(&events)));
-        Ok(Arc::new(intent))
+        Ok(Some(Arc::new(intent)))
     }
 }
 

@@ -62,7 +62,7 @@ impl Leader {
     fn get_status(&self) -> Status {
         let mut nodes = BTreeMap::from_iter(self.state.workers.keys().map(|&id| (id, self.describe_worker(id))));
         if let Some(intent) = &self.intent {
-            for (router, &shard) in (0..).map(RouterId).zip(&intent.placement.owners) {
+            for (router, &shard) in intent.placement.owners.iter().flat_map(|owners| (0..).map(RouterId).zip(owners)) {
                 if let Some(node) = self.roster.get_worker(shard).and_then(|worker| nodes.get_mut(&worker)) {
                     node.routers.push(intent.network.get_router_name(router).to_owned());
                 }

@@ -27,6 +27,7 @@ pub(super) fn log_command(command: &Command) {
                 warn!(%worker, %successor, %fault, "replacing a worker")
             }
             Change::SetMinStandbyCount(count) => info!(count, "setting the least number of standbys"),
+            Change::SetPlaneCount(count) => info!(count, "setting the number of planes"),
             Change::CreateToken { identity, .. } => info!(identity.name, %identity.right, "creating a token"),
             Change::RevokeToken { name } => info!(name, "revoking a token"),
             Change::SkipVersions { last_version } => info!(last_version, "reserving the numbers of lost versions"),

@@ -2,7 +2,7 @@
 
 use super::{Controller, service::expect_variant};
 use crate::leader::{Request, Response, RunningState};
-use metaroute_analysis::{Assertions, DryRunReport, ExplainQuery, Explanation, JobReport, LinkLoad, Task};
+use metaroute_analysis::{Assertions, DryRunReport, ExplainQuery, Explanation, JobReport, LinkLoad, Lookup, Task};
 use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
 use metaroute_protocol::{Query, ReadError, Timeout};
 
@@ -35,7 +35,16 @@ impl Controller {
         query: ExplainQuery,
     ) -> ApiResult<Explanation> {
         state.local.require_members()?;
-        let intent = run_computation(move || state.to_intent()).await?;
+        let address = match query.destination.parse::<Lookup>()? {
+            Lookup::Prefix(prefix) => prefix.addr(),
+            Lookup::Address(address) => address,
+        };
+        let intent = run_computation(move || state.to_intent(Some(address))).await?.ok_or_else(|| {
+            ApiError::unavailable(format!(
+                "the prefixes that cover {} are in planes that lack different routers; `routes` shows what remains",
+                query.destination
+            ))
+        })?;
         let plan = intent.plan_job(intent.policy.clone(), Task::Explain(query));
         expect_variant!(JobReport::Explain, self.run_job(caller, plan).await?)
     }
@@ -43,10 +52,8 @@ impl Controller {
     /// Returns the load of each link direction that carries traffic in `state`.
     pub(super) async fn compute_link_loads(&self, caller: &Caller, state: RunningState) -> ApiResult<Vec<LinkLoad>> {
         state.local.require_members()?;
-        let intent = run_computation(move || state.to_intent()).await?;
-        if intent.network.demands().is_none() {
-            return Ok(Vec::new());
-        }
+        let intent = run_computation(move || state.to_intent(None)).await?;
+        let Some(intent) = intent.filter(|intent| intent.network.demands().is_some()) else { return Ok(Vec::new()) };
         let plan = intent.plan_job(
             intent.policy.clone(),
             Task::Audit { version: intent.version, assertions: Assertions::default() },
@@ -56,11 +63,12 @@ impl Controller {
     }
 
     /// Checks the stored assertions and sums the traffic in `state`. Both need whole paths, which no worker's tables have, so a job
-    /// reads the cached bases, and the digest shows that they are the audited ones.
+    /// reads the cached bases, and the digest shows that they are the audited ones. No job has the routes of planes that lack
+    /// different routers, so the report is then empty.
     pub(super) async fn audit_paths(&self, state: RunningState) -> ApiResult<DryRunReport> {
         let audited = state.local.report.to_phase_report(&state.local.network);
         let plan = run_computation(move || {
-            let intent = state.to_intent()?;
+            let Some(intent) = state.to_intent(None)? else { return Ok(None) };
             let (version, assertions) = (intent.version, intent.parse_assertions(None)?);
             let task = (!assertions.is_empty() || intent.network.demands().is_some())
                 .then_some(Task::Audit { version, assertions });

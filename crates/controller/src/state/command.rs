@@ -1,5 +1,7 @@
 //! The entries of the log, and how each changes the state.
 
+use std::num::NonZeroU32;
+
 use metaroute_protocol::{
     ApprovalRule, Blob, BlobId, Bytes, Configuration, Host, Identity, LogPosition, Manifest, PatchReference,
     Replacement, ShardId, WorkerId,
@@ -107,6 +109,7 @@ pub enum Change {
     /// Replaces the `ChangeRequest` with the ID of this one, which is in JSON.
     ReplaceRequest(Bytes),
     SetApprovalRule(ApprovalRule),
+    SetPlaneCount(NonZeroU32),
 }
 
 /// A rollout of a batch, and the policy that its version number will name.
@@ -227,6 +230,7 @@ impl State {
             }
             Change::ReplaceRequest(request) => self.review.replace_request(decode_json(&request).ok()?),
             Change::SetApprovalRule(rule) => self.review.approval_rule = rule,
+            Change::SetPlaneCount(count) => self.fleet.plane_count = Some(count),
             Change::SetPlacement(placement) => self.manifest.as_mut()?.configuration.placement = placement,
             Change::SetWorkerProcess { id, boot_id, is_stopped } => {
                 let record = self.workers.get_mut(&id)?;

@@ -1,6 +1,7 @@
 //! Which worker hosts each shard, and how many workers stand by.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 
 use metaroute_protocol::{Host, LogPosition, Placement, Replacement, Roster, ShardId, WorkerId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
@@ -23,6 +24,8 @@ pub struct Fleet {
     pub hosts: BTreeMap<ShardId, Host>,
     /// The standbys that the operator has asked for.
     pub min_standby_count: u32,
+    /// The number of planes that the operator has asked for.
+    pub plane_count: Option<NonZeroU32>,
     /// The latest ones, oldest first.
     pub replacements: Vec<Replacement>,
 }

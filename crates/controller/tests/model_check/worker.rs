@@ -103,7 +103,7 @@ impl Report {
             version,
             epoch,
             has_routes: true,
-            convergence: Some(Convergence { view, peers, missing_peers, totals }),
+            convergence: Some(Convergence { view, plane: Default::default(), peers, missing_peers, totals }),
         }
     }
 }

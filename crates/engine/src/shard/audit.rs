@@ -1,6 +1,5 @@
 //! The audits of a shard: the one that closes an open block, and the one of a block at rest.
 
-use super::ShardId;
 use super::border::Advertiser;
 use super::context::{Context, Pool};
 use super::exports::trace_hosted_paths;
@@ -10,6 +9,7 @@ use super::path_merger::PathMerger;
 use super::path_tracer::PathTracers;
 use super::sparse_masks::SparseMasks;
 use super::stored_block::{StoredBlock, StoredLane};
+use super::{Plane, ShardId};
 use crate::block::SetHashes;
 use crate::lane_hashes::LaneHashes;
 use crate::simd::{LaneMask, iterate_lanes};
@@ -27,9 +27,16 @@ pub struct ShardAudit {
     /// For each sender and receiver, the checksum of the weights and paths that the one has selected, minus that of those
     /// that the other has received. Zeros are omitted, so an entry is a violation once both shards are included.
     pub imbalances: BTreeMap<[ShardId; 2], u64>,
+    /// Each shard counts all classes of its plane.
+    class_counts: BTreeMap<Plane, u64>,
 }
 
 impl ShardAudit {
+    /// Returns the audit of a shard of `plane` that has `totals` and no imbalance.
+    pub fn from_totals(plane: Plane, totals: Totals) -> Self {
+        Self { class_counts: [(plane, totals.class_count)].into(), totals, imbalances: BTreeMap::new() }
+    }
+
     /// Sums the findings and the checksums of each block.
     pub(super) fn new<'a>(
         context: &Context,
@@ -42,7 +49,7 @@ impl ShardAudit {
             findings.enumerate().flat_map(|(block, findings)| setup.order.get_classes(block).iter().zip(findings));
         let totals =
             classes.map(|(&class, findings)| setup.classes.compute_totals(class, findings, context.graph.live_count));
-        let mut audit = Self { totals: Totals { route_change_count, ..totals.sum() }, ..Self::default() };
+        let mut audit = Self::from_totals(setup.plane, Totals { route_change_count, ..totals.sum() });
         let mut sums = vec![[0u64; 2]; border.peers.len()];
         checksums.for_each(|checksums| add_checksums(&mut sums, checksums));
         for (&peer, [sent, received]) in border.peers.iter().zip(sums) {
@@ -53,9 +60,9 @@ impl ShardAudit {
 
     /// Adds the audit of other shards.
     pub fn merge(&mut self, other: &Self) {
-        let class_count = self.totals.class_count.max(other.totals.class_count);
+        self.class_counts.extend(&other.class_counts);
         self.totals += &other.totals;
-        self.totals.class_count = class_count;
+        self.totals.class_count = self.class_counts.values().sum();
         self.add_imbalances(other.imbalances.iter().map(|(&session, &checksum)| (session, checksum)));
     }
 

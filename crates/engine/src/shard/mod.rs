@@ -1,4 +1,4 @@
-//! The running network: some routers for all destinations.
+//! The running network: some routers, for the destinations of one [`Plane`].
 //!
 //! Shards run a path-vector protocol. An advertisement has a weight and the whole path, and may arrive at any time, in
 //! the order in which its sender made it. A shard reaches a stable state, a [`Shard`], in four steps:
@@ -30,6 +30,7 @@ mod path_merger;
 mod path_rows;
 mod path_tracer;
 mod plan;
+mod plane;
 mod route_changes;
 mod route_codec;
 mod run;
@@ -49,6 +50,7 @@ pub use checkpoint::{Checkpoint, CheckpointId, MissingSessions};
 pub use group::{OpenGroup, SweepMessages};
 pub use message::UpdateError;
 pub use plan::{BlockBases, ShardPlan, Workload};
+pub use plane::Plane;
 pub use run::{InitialState, ShardRun};
 pub use setup::ShardSetup;
 pub use strategy::{RepairCosts, RepairStrategy};
@@ -60,7 +62,7 @@ use metaroute_network::{DestinationId, RouterId};
 use std::sync::Arc;
 
 metaroute_network::define_id! {
-    /// Identifies a group of routers that one worker hosts.
+    /// Identifies the routers that one worker hosts in one plane.
     ShardId
 }
 
@@ -80,6 +82,11 @@ impl Shard {
     /// The audit that ended the run. It covers the advertisements and the route changes of that run.
     pub fn closing_audit(&self) -> &ShardAudit {
         &self.audit
+    }
+
+    /// Whether `destination` is in the plane of this shard.
+    pub fn has_destination(&self, destination: DestinationId) -> bool {
+        self.context.setup.classes.get_class(destination).is_some()
     }
 
     /// Returns the selection of a local router.

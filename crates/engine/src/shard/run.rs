@@ -24,6 +24,9 @@ use std::sync::Mutex;
 const GROUP_BYTES_PER_SHARD: usize = 1536 << 10;
 const MIN_GROUP_BYTES: usize = 12 << 20;
 const MAX_GROUP_BYTES: usize = 96 << 20;
+/// Large shards exceed their share of memory for this, because each group costs round trips.
+const MIN_BLOCKS_PER_GROUP: usize = 4;
+const MIN_REPAIRED_BLOCKS_PER_GROUP: usize = 2;
 /// Bounds the memory of small shards, in which a block has more than weights. A repair also restores the paths of its imports.
 const MAX_BLOCKS_PER_GROUP: usize = 96;
 const MAX_REPAIRED_BLOCKS_PER_GROUP: usize = 64;
@@ -101,11 +104,6 @@ impl ShardRun {
             results: plan.bases.iter().map(|_| BlockResult::default()).collect(),
             plan,
         }
-    }
-
-    /// Makes each group `divisor` times smaller, before any is open. All connected shards must do the same.
-    pub fn divide_groups(&mut self, divisor: usize) {
-        self.group_size = self.group_size.div_ceil(divisor);
     }
 
     /// The most blocks in one group.
@@ -247,9 +245,10 @@ impl ShardRun {
         let get_result = |index: usize| self.results[index].closed.get_or_init(|| self.keep_base(index));
         let (context, results) = (self.plan.context.clone(), (0..self.results.len()).map(get_result).collect_vec());
         let (model, border) = (context.model(), context.border());
-        let previous = previous
-            .map(Shard::checkpoint)
-            .filter(|old| old.setup.has_border(model.network(), &border.owners, border.local));
+        let previous = previous.map(Shard::checkpoint).filter(|old| {
+            old.setup.plane == context.setup.plane
+                && old.setup.has_border(model.network(), &border.owners, border.local)
+        });
         let count_changes = |(index, closed): (usize, &&ClosedBlock)| {
             let continues_from = |old: &Checkpoint| {
                 old.setup.model.compiled_policy() == model.compiled_policy()
@@ -279,5 +278,10 @@ fn compute_group_size(plan: &ShardPlan, initial_state: InitialState) -> usize {
     let block_bytes = layout.word_count * size_of::<Word>() * border.max_node_count + set_bytes;
     let group_bytes = (GROUP_BYTES_PER_SHARD * border.shard_count).clamp(MIN_GROUP_BYTES, MAX_GROUP_BYTES);
     let is_repair = initial_state != InitialState::EmptyTables;
-    group_bytes.div_ceil(block_bytes).min(if is_repair { MAX_REPAIRED_BLOCKS_PER_GROUP } else { MAX_BLOCKS_PER_GROUP })
+    let min_size = if is_repair { MIN_REPAIRED_BLOCKS_PER_GROUP } else { MIN_BLOCKS_PER_GROUP };
+    group_bytes.div_ceil(block_bytes).max(min_size.min(MAX_GROUP_BYTES / block_bytes)).min(if is_repair {
+        MAX_REPAIRED_BLOCKS_PER_GROUP
+    } else {
+        MAX_BLOCKS_PER_GROUP
+    })
 }

@@ -55,10 +55,11 @@ pub(super) struct Seeds {
 }
 
 impl<'a> Transition<'a> {
-    /// Returns `None` if a router has moved to another shard, or the policy differs too much.
+    /// Returns `None` if the plane differs, a router has moved to another shard, or the policy differs too much.
     pub(super) fn new(checkpoint: &'a Checkpoint, context: &'a Context) -> Option<Self> {
         let (old, model, border) = (&checkpoint.setup.model, &context.setup.model, context.border());
         let (network, mut difference, mut lost_arcs) = (model.network(), None, Vec::new());
+        (checkpoint.setup.plane == context.setup.plane).then_some(())?;
         let translation = Translation::new(old.network(), network);
         let border_map = match translation.is_identity() {
             true => checkpoint.setup.has_border(network, &border.owners, border.local).then_some(None)?,

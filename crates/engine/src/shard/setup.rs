@@ -1,13 +1,12 @@
 //! A model as one shard runs it.
 
-use super::ShardId;
 use super::block_order::BlockOrder;
 use super::border::Border;
+use super::{Plane, ShardId};
 use crate::compile::Extensions;
 use crate::graph::Graph;
 use crate::translation::Translation;
 use crate::{Classes, Model};
-use itertools::Itertools;
 use metaroute_network::{ArcId, DestinationId, Network};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -15,6 +14,9 @@ use std::sync::Arc;
 /// Everything that determines the stable state of a shard, besides the sessions between the shards.
 pub struct ShardSetup {
     pub(super) model: Arc<Model>,
+    pub(super) plane: Plane,
+    /// Those of the plane, without the ones that events have added.
+    inventory_destinations: Arc<[DestinationId]>,
     pub(super) border: Arc<Border>,
     /// Has the order of all routers. It may belong to an earlier model.
     pub(super) schedule: Arc<Graph>,
@@ -23,9 +25,25 @@ pub struct ShardSetup {
 }
 
 impl ShardSetup {
-    /// Sets up shard `local`. `owners` has the shard of each router. `previous` only saves time.
+    /// Sets up shard `local` of the only plane. See [`Self::in_plane`].
     pub fn new(model: Arc<Model>, owners: &[ShardId], local: ShardId, previous: Option<&Self>) -> Self {
-        let network = model.network();
+        Self::in_plane(model, (Plane::WHOLE, owners), local, previous)
+    }
+
+    /// Sets up shard `local`. `owners` has the shard of each router in `plane`. `previous` only saves time.
+    pub fn in_plane(
+        model: Arc<Model>,
+        (plane, owners): (Plane, &[ShardId]),
+        local: ShardId,
+        previous: Option<&Self>,
+    ) -> Self {
+        let (network, previous) = (model.network(), previous.filter(|previous| previous.plane == plane));
+        let inventory = network.without_events();
+        let inventory_destinations =
+            match previous.filter(|old| old.model.network().without_events().shares_originations_with(&inventory)) {
+                Some(old) => old.inventory_destinations.clone(),
+                None => plane.list_inventory_destinations(&inventory).into(),
+            };
         let has_same_registers = |old: &&Self| old.model.layout.registers == model.layout.registers;
         let same_border = previous.filter(|previous| previous.has_border(network, owners, local));
         let border = match same_border {
@@ -36,30 +54,33 @@ impl ShardSetup {
             same_border.filter(has_same_registers).map_or_else(|| model.full_graph(), |old| &old.schedule).clone();
         let previous = previous.filter(has_same_registers);
         let find_classes = || {
-            let destinations = network.list_destinations().collect_vec();
+            let destinations = plane.append_announced(&inventory_destinations, network);
             let Some(old) = previous else { return Classes::new(&model, &destinations).into() };
             let translation = Translation::new(old.model.network(), network);
             let find_old_class = |destination| old.classes.get_class(translation.find_old_destination(destination)?);
             Classes::derive(&model, &schedule, &destinations, &old.model, &old.classes, find_old_class)
         };
-        let load_classes = || match previous.filter(|old| Classes::are_equal(&old.model, &model)) {
+        let classes = match previous.filter(|old| Classes::are_equal(&old.model, &model)) {
             Some(old) => old.classes.clone(),
             None => find_classes(),
         };
-        let classes = model.all_classes.get_or_init(load_classes).clone();
         let order = match same_border.filter(|old| Arc::ptr_eq(&old.classes, &classes)) {
             Some(old) => old.order.clone(),
             None => BlockOrder::new(network, owners, &classes).into(),
         };
-        Self { order, model, border, schedule, classes }
+        Self { order, model, plane, inventory_destinations, border, schedule, classes }
     }
 
     pub fn model(&self) -> &Arc<Model> {
         &self.model
     }
 
+    pub fn plane(&self) -> Plane {
+        self.plane
+    }
+
     /// Hashes what gives an update its meaning: the layout of a weight, and the prefixes in each lane of each block. Shards
-    /// may exchange updates only if this is equal. It depends on the policy, the network and the owners alone.
+    /// may exchange updates only if this is equal. It depends on the policy, the network, the plane and the owners alone.
     pub fn compute_encoding_hash(&self) -> u64 {
         let mut state = DefaultHasher::new();
         self.model.layout.hash(&mut state);

@@ -28,10 +28,13 @@ impl TestCluster {
     }
 
     pub(crate) fn start_with_policy(network: TempDir, policy: &Path, worker_count: u32) -> Self {
-        let workers = format!("--workers={worker_count}");
+        Self::start_with_arguments(network, policy, &[&format!("--workers={worker_count}")])
+    }
+
+    pub(crate) fn start_with_arguments(network: TempDir, policy: &Path, arguments: Arguments) -> Self {
         let cluster = Self { network, directory: TempDir::new().unwrap() };
-        let network = cluster.network.path();
-        cluster.run_lifecycle("up", &[&"--network", &network, &"--policy", &policy, &workers]).assert_status(0);
+        let inputs: Arguments = &[&"--network", &cluster.network.path(), &"--policy", &policy];
+        cluster.run_lifecycle("up", &[inputs, arguments].concat()).assert_status(0);
         cluster
     }
 

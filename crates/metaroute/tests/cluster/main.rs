@@ -24,6 +24,7 @@ mod operations;
 mod outages;
 mod outcomes;
 mod overload;
+mod planes;
 mod replaced_machines;
 mod requests;
 mod retries;

@@ -14,7 +14,7 @@ const WORKER_COUNT: u32 = 3;
 const EDIT_COUNT: u64 = 12;
 
 fn start_cluster() -> Cluster {
-    let mut cluster = Cluster::start(0, Controllers::new(WORKER_COUNT, 0), WORKER_COUNT);
+    let mut cluster = Cluster::start(0, Controllers::new(WORKER_COUNT, Default::default()), WORKER_COUNT);
     cluster.elect_leader();
     cluster.run_seconds(3);
     cluster.start_rollout(&load_policy("rasmark"), Some(&create_network(80, 60)), 85.0);

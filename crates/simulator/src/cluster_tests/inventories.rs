@@ -19,7 +19,7 @@ fn create_ring(router_count: usize) -> Network {
 }
 
 fn count_routers(cluster: &Cluster, worker: WorkerId) -> usize {
-    cluster.leader.get_intent().placement.owners.iter().filter(|&&owner| owner == worker.to_shard()).count()
+    cluster.leader.get_intent().placement.list_routers(worker.to_shard()).count()
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! Random requests under random faults. `METAROUTE_SEED_COUNT` sets the number of runs.
 
+use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use metaroute_controller::leader::AdminAction;
 use metaroute_protocol::{WorkerAction, WorkerId, WorkerRequest};
 use metaroute_testing::{RandomCase, compile_policy, for_each_seed};
-use metaroute_transport::NodeId;
+use metaroute_transport::{NodeId, Settings};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -26,10 +27,14 @@ pub(super) struct Scenario {
 
 impl Scenario {
     pub(super) fn new(seed: u64, standby_count: u32) -> Self {
+        Self::with_settings(seed, Settings { standby_count, ..Settings::default() })
+    }
+
+    fn with_settings(seed: u64, settings: Settings) -> Self {
         let mut case = RandomCase::new(seed);
-        let worker_count = case.rng.random_range(1..=5) + standby_count;
-        let mut cluster =
-            Cluster::deploy_with_standbys(seed, &case.policy, &case.network, (worker_count, standby_count));
+        let worker_count =
+            case.rng.random_range(1..=5) + settings.standby_count + settings.plane_count.map_or(0, u32::from);
+        let mut cluster = Cluster::deploy_with_settings(seed, &case.policy, &case.network, (worker_count, settings));
         cluster.start_worker(WorkerId(worker_count + 1));
         let old_disk = cluster.get_disk(WorkerId(1)).clone();
         Self { cluster, case, workers: (1..=worker_count + 1).map(WorkerId).collect(), old_disk }
@@ -141,8 +146,8 @@ impl Scenario {
 }
 
 /// Runs one scenario, and returns its number of replacements.
-fn check_promises(seed: u64, standby_count: u32) -> usize {
-    let mut scenario = Scenario::new(seed, standby_count);
+fn check_promises(seed: u64, standby_count: u32, plane_count: Option<NonZeroU32>) -> usize {
+    let mut scenario = Scenario::with_settings(seed, Settings { standby_count, plane_count, ..Settings::default() });
     for _ in 0..scenario.cluster.rng.random_range(1..16) {
         scenario.start_request();
         scenario.run_random_duration(1.0);
@@ -171,13 +176,20 @@ fn check_promises(seed: u64, standby_count: u32) -> usize {
 
 #[test]
 fn every_promise_holds_under_random_requests_and_faults() {
-    for_each_seed(200, |seed| _ = check_promises(seed, 0));
+    for_each_seed(200, |seed| _ = check_promises(seed, 0, None));
+}
+
+#[test]
+fn every_promise_holds_in_several_planes() {
+    for_each_seed(100, |seed| _ = check_promises(seed, seed as u32 % 2, NonZeroU32::new(2 + seed as u32 / 2 % 2)));
 }
 
 #[test]
 fn every_promise_holds_while_hosts_are_replaced() {
     let move_count = AtomicUsize::new(0);
-    for_each_seed(100, |seed| _ = move_count.fetch_add(check_promises(seed, 1 + seed as u32 % 2), Ordering::Relaxed));
+    for_each_seed(100, |seed| {
+        _ = move_count.fetch_add(check_promises(seed, 1 + seed as u32 % 2, None), Ordering::Relaxed)
+    });
     assert!(move_count.into_inner() > 0, "no host was replaced");
 }
 

@@ -6,7 +6,7 @@ use metaroute_controller::leader::{AdminAction, Request, Response};
 use metaroute_protocol::{
     FleetStatus, Query, ReadError, VerdictState, WorkerAction, WorkerFault, WorkerId, WorkerRequest,
 };
-use metaroute_transport::NodeId;
+use metaroute_transport::{NodeId, Settings};
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};
@@ -273,7 +273,7 @@ fn an_eviction_moves_the_shard_to_a_standby_and_an_added_worker_takes_its_place(
 
 #[test]
 fn the_first_rollout_places_no_router_on_a_dead_worker() {
-    let mut cluster = Cluster::start(0, Controllers::new(4, 1), 4);
+    let mut cluster = Cluster::start(0, Controllers::new(4, Settings { standby_count: 1, ..Settings::default() }), 4);
     cluster.kill_worker(WorkerId(2));
     cluster.elect_leader();
     cluster.run_seconds(2);

@@ -15,7 +15,7 @@ const POLICY_LENGTH: usize = 6_000_000;
 
 /// Starts the first rollout. Each node needs 6 s to send one copy of the policy, which exceeds every failure timeout.
 fn start_first_rollout(seed: u64) -> Cluster {
-    let mut cluster = Cluster::start(seed, Controllers::new(WORKER_COUNT, 0), WORKER_COUNT);
+    let mut cluster = Cluster::start(seed, Controllers::new(WORKER_COUNT, Default::default()), WORKER_COUNT);
     for node in (1..=WORKER_COUNT).chain(Controllers::CONTROLLER_NUMBERS.iter().copied()) {
         cluster.get_uplink(node).bytes_per_second = Some(1e6);
     }

@@ -1,6 +1,7 @@
 //! The state of a scripted leader, which admits every worker that reaches it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use metaroute_network::{DestinationId, Event, Network};
@@ -25,10 +26,11 @@ pub(crate) struct Leader {
     pub(crate) intents: BTreeMap<(u64, u64), Intent>,
 }
 
-pub(crate) fn place_routers(network: &Network, workers: impl Iterator<Item = u32>, previous: &[ShardId]) -> Placement {
-    Placement::compute(&Topology::from(network), &workers.map(ShardId).collect(), |router| {
-        previous.get(router.index()).copied()
-    })
+/// Keeps the number of planes of `previous`, as far as there are workers.
+pub(crate) fn place_routers(network: &Network, workers: impl Iterator<Item = u32>, previous: &Placement) -> Placement {
+    let (shards, plane_count) =
+        (BTreeSet::from_iter(workers.map(ShardId)), NonZeroU32::new(previous.owners.len() as u32));
+    previous.update(&Topology::from(network), Candidates { plane_count, ..Candidates::from(&shards) }, Some)
 }
 
 impl Leader {
@@ -140,8 +142,20 @@ impl ControlModel for Leader {
 impl Cluster {
     /// Starts `worker_count` workers with version 1 committed.
     pub(crate) fn new(seed: u64, policy: Arc<Policy>, network: Network, worker_count: u32) -> Self {
+        Self::with_planes(seed, (policy, network), worker_count, 1)
+    }
+
+    /// As [`Self::new`], with `plane_count` planes.
+    pub(crate) fn with_planes(
+        seed: u64,
+        (policy, network): (Arc<Policy>, Network),
+        worker_count: u32,
+        plane_count: u32,
+    ) -> Self {
         let mut cluster = Self::start(seed, Leader::default(), worker_count);
-        let placement = place_routers(&network, 1..=worker_count, &[]);
+        let shards = BTreeSet::from_iter((1..=worker_count).map(ShardId));
+        let candidates = Candidates { plane_count: NonZeroU32::new(plane_count), ..Candidates::from(&shards) };
+        let placement = Placement::compute(&Topology::from(&network), candidates);
         cluster.leader.propose_version(Intent { policy, network, placement });
         cluster.leader.commit_proposal();
         cluster

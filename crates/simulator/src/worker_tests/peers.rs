@@ -27,8 +27,11 @@ fn workers_with_many_peers_keep_their_sessions_and_detect_a_pause() {
     let mut cluster = Cluster::new(0, load_policy("rasmark"), create_network(600, 4), 36);
     cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
         let rng = &mut metaroute_testing::create_rng(0);
-        *placement =
-            place_routers(network, 1..=36, &Vec::from_iter((0..600).map(|_| ShardId(rng.random_range(1..=36)))));
+        *placement = place_routers(
+            network,
+            1..=36,
+            &Placement::from_owners(vec![Vec::from_iter((0..600).map(|_| ShardId(rng.random_range(1..=36))))]),
+        );
         assert!(placement.members.values().any(|member| member.neighbors.len() > 32));
     });
     cluster.run_seconds(2);
@@ -218,7 +221,11 @@ fn updates_that_occupy_an_uplink_for_longer_than_the_failure_timeout_end_no_sess
     let first_view = get_view(&cluster, WorkerId(1)).unwrap();
     cluster.get_uplink(1).bytes_per_second = Some(30e3);
     cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
-        *placement = place_routers(network, 1..=2, &Vec::from_iter((0..200).map(|router| ShardId(1 + router % 2))));
+        *placement = place_routers(
+            network,
+            1..=2,
+            &Placement::from_owners(vec![Vec::from_iter((0..200).map(|router| ShardId(1 + router % 2)))]),
+        );
     });
     cluster.run_for(2 * FAILURE_TIMEOUT);
     assert_eq!(get_view(&cluster, WorkerId(1)), None, "the uplink must be too slow to finish");

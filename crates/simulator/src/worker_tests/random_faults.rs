@@ -29,7 +29,7 @@ fn inject_fault(cluster: &mut Cluster, case: &mut RandomCase, worker_count: u32)
         }
         10 => cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
             let workers = (1..=worker_count).filter(|&id| id != other || id == worker.0);
-            *placement = place_routers(network, workers, &placement.owners);
+            *placement = place_routers(network, workers, placement);
         }),
         14 => {
             let (first, second): (Vec<_>, Vec<_>) = (LEADER.0..=worker_count).partition(|_| cluster.rng.random());
@@ -97,10 +97,21 @@ fn assert_sides_converged(cluster: &mut Cluster) {
 
 #[test]
 fn every_component_converges_to_the_oracle_after_random_faults() {
+    run_random_faults(|case| (case.rng.random_range(1..=7), 1));
+}
+
+#[test]
+fn every_plane_converges_to_the_oracle_after_random_faults() {
+    run_random_faults(|case| (case.rng.random_range(3..=10), case.rng.random_range(2..=3)));
+}
+
+/// `draw_counts` returns the number of workers and the number of planes.
+fn run_random_faults(draw_counts: fn(&mut RandomCase) -> (u32, u32)) {
     for_each_seed(150, |seed| {
         let mut case = RandomCase::new(seed);
-        let worker_count = case.rng.random_range(1..=7);
-        let mut cluster = Cluster::new(seed, case.policy.clone(), case.network.clone(), worker_count);
+        let (worker_count, plane_count) = draw_counts(&mut case);
+        let mut cluster =
+            Cluster::with_planes(seed, (case.policy.clone(), case.network.clone()), worker_count, plane_count);
         for _ in 0..3 {
             cluster.fault_probability = [0.0, 0.003, 0.05][cluster.rng.random_range(0..3)];
             for _ in 0..cluster.rng.random_range(1..10) {

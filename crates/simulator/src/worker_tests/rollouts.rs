@@ -69,7 +69,7 @@ fn each_side_of_a_partition_after_the_commit_has_one_version() {
 fn a_new_inventory_is_relayed_between_peers() {
     let mut cluster = Cluster::start_converged();
     let network = create_network(60, 30_000);
-    let placement = place_routers(&network, 1..=4, &[]);
+    let placement = place_routers(&network, 1..=4, &Placement::default());
     prepare_intent(&mut cluster, Intent { policy: load_policy("rasmark"), network, placement });
     cluster.leader.commit_proposal();
     cluster.run_seconds(2);
@@ -84,9 +84,9 @@ fn an_evicted_worker_that_returns_hosts_nothing() {
     let mut cluster = Cluster::start_converged();
     cluster.kill_worker(WorkerId(1));
     cluster.start_worker(WorkerId(5));
-    cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
-        *placement = place_routers(network, 2..=5, &placement.owners)
-    });
+    cluster
+        .leader
+        .commit_epoch(|Intent { network, placement, .. }| *placement = place_routers(network, 2..=5, placement));
     cluster.run_seconds(2);
     cluster.assert_converged();
     cluster.partition_nodes(&[1], &[LEADER.0]);

@@ -37,8 +37,6 @@ pub(crate) struct Machine {
     pub(crate) routing: Routing,
     /// The time that it takes for any work, relative to the median machine.
     pub(crate) slowness: f64,
-    /// The number of blocks that each one of the sample represents.
-    pub(crate) scale: u32,
     pub(crate) costs: NetworkCosts,
     /// The inputs with their arrival time and their cost, sorted by arrival time.
     pub(crate) inbox: VecDeque<(Duration, Duration, RoutingInput)>,
@@ -80,14 +78,14 @@ impl Machine {
         }
         let start_time = read_thread_time();
         self.has_work = self.routing.run_step(self.clock);
-        let duration = (read_thread_time() - start_time).mul_f64(self.slowness) * self.scale;
+        let duration = (read_thread_time() - start_time).mul_f64(self.slowness);
         self.usage.routing_time += duration;
         self.clock += duration;
         let (mut deliveries, end_time) = (Vec::new(), self.clock);
         while let Some(output) = self.routing.poll_output() {
             match output {
                 RoutingOutput::Message { peer, message, .. } => {
-                    let byte_count = message.count_update_bytes() as u64 * u64::from(self.scale);
+                    let byte_count = message.count_update_bytes() as u64;
                     let cost = Duration::from_nanos(1000 * self.costs.message_us + byte_count * self.costs.byte_ns);
                     self.pacer.record_message(end_time, peer);
                     self.add_socket_time(cost);

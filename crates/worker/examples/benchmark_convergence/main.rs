@@ -1,20 +1,19 @@
 //! Predicts the convergences of a running network on separate one-core machines.
 //!
-//! All workers run in this thread, each on a virtual clock. With `--scale N` they converge one block in N, and each counts
-//! N times. The times exclude the compilation of the policy and its model, which the workers share.
+//! All workers run in this thread, each on a virtual clock. With `--sample N` only those of the first N planes
+//! run. The times exclude the compilation of the policy and its model, which the workers share.
 
 mod machine;
-mod sample;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use clap::Parser;
-use metaroute_engine::Model;
 use metaroute_network::{Event, NetworkFiles};
-use metaroute_policy::{Sources, compile};
+use metaroute_policy::Sources;
 use metaroute_protocol::*;
 use metaroute_worker::{Caches, PeerState, Routing, RoutingInput, TableSet};
 
@@ -30,9 +29,12 @@ struct Options {
     worker_count: u32,
     /// `kill:WORKER`, `start:WORKER`, `rollout:POLICY`, `event:TEXT` or `audit`. They follow a convergence from empty tables.
     steps: Vec<String>,
-    /// Converges one block in this many.
-    #[arg(long, default_value_t = 1)]
-    scale: u32,
+    /// By default it follows the number of workers.
+    #[arg(long)]
+    plane_count: Option<NonZeroU32>,
+    /// Runs only this many planes.
+    #[arg(long, default_value_t = u32::MAX)]
+    sample: u32,
     /// The slowest machine takes this many times as long as the median one, and that as the fastest.
     #[arg(long, default_value_t = 1.7)]
     speed_ratio: f64,
@@ -46,25 +48,30 @@ struct Options {
 struct VirtualCluster {
     options: Options,
     machines: BTreeMap<ShardId, Machine>,
+    unsampled_shards: Vec<ShardId>,
     tables: TableSet,
     caches: Arc<Caches>,
+    /// A worker with no peers, which compiles each model for the others.
+    compiler: Routing,
     boot_count: u64,
 }
 
 impl VirtualCluster {
     fn start_worker(&mut self, id: ShardId) {
         self.boot_count += 1;
-        let Options { scale, speed_ratio, costs, .. } = self.options;
+        let Options { speed_ratio, costs, .. } = self.options;
         let mut routing = Routing::new(id, self.boot_count, self.caches.clone());
-        routing.set_sample_scale(scale as usize);
         routing.handle_input(RoutingInput::Configure(self.tables.clone().into()));
         // The first step compiles the policy, and is not measured.
         let has_work = routing.run_step(Duration::ZERO);
         // A low-discrepancy sequence in -1..1. Its cube keeps most machines near the median.
         let slowness = speed_ratio.powf((2.0 * (f64::from(id.0) * 0.618_034).fract() - 1.0).powi(3));
         let (inbox, clock, status, usage, pacer) = Default::default();
-        let mut machine = Machine { routing, slowness, scale, costs, inbox, clock, has_work, status, usage, pacer };
+        let mut machine = Machine { routing, slowness, costs, inbox, clock, has_work, status, usage, pacer };
         self.machines.remove(&id);
+        for &peer_id in &self.unsampled_shards {
+            machine.routing.handle_input(RoutingInput::PeerState(peer_id, PeerState::Down));
+        }
         for (&peer_id, peer) in &mut self.machines {
             let state = PeerState::Up { session: self.boot_count };
             peer.push_input(clock, Duration::ZERO, RoutingInput::PeerState(id, state));
@@ -154,10 +161,8 @@ impl VirtualCluster {
             }
             _ => bail!("unknown step `{step}`"),
         }
-        // A worker with no peers compiles the model for the others.
-        let mut compiler = Routing::new(ShardId(1), 0, self.caches.clone());
-        compiler.handle_input(RoutingInput::Configure(self.tables.clone().into()));
-        compiler.run_step(Duration::ZERO);
+        self.compiler.handle_input(RoutingInput::Configure(self.tables.clone().into()));
+        self.compiler.run_step(Duration::ZERO);
         self.broadcast_input(|tables| RoutingInput::Configure(tables.clone().into()));
         Ok(())
     }
@@ -167,13 +172,12 @@ fn main() -> anyhow::Result<()> {
     let options = Options::parse();
     rayon::ThreadPoolBuilder::new().num_threads(1).use_current_thread().build_global()?;
     let (files, sources) = (NetworkFiles::read(&options.network)?, Sources::load(&options.policy)?);
-    let (mut network, mut tables) = (files.parse()?, TableSet::default());
-    let shards = (1..=options.worker_count).map(ShardId).collect();
-    let placement = Placement::compute(&Topology::from(&network), &shards, |_| None);
-    if options.scale > 1 {
-        let policy = compile(&sources).map_err(|error| anyhow::anyhow!("{error}"))?;
-        network = sample::sample_blocks(&files, Model::new(policy.into(), network)?, &placement, options.scale)?;
-    }
+    let (network, mut tables) = (files.parse()?, TableSet::default());
+    let shards = BTreeSet::from_iter((1..=options.worker_count).map(ShardId));
+    let candidates = Candidates { plane_count: options.plane_count, ..Candidates::from(&shards) };
+    let placement = Placement::compute(&Topology::from(&network), candidates);
+    let (shards, unsampled_shards): (Vec<_>, _) =
+        placement.members.keys().partition(|shard| placement.members[shard].plane.index < options.sample);
     drop(files);
     tables.active = Some(Configuration {
         version: 1,
@@ -183,8 +187,17 @@ fn main() -> anyhow::Result<()> {
         placement: tables.blobs.insert(Blob::encode(&placement)),
     });
     let steps = options.steps.clone();
-    let mut cluster =
-        VirtualCluster { options, machines: BTreeMap::new(), tables, caches: Arc::default(), boot_count: 0 };
+    let caches = Arc::<Caches>::default();
+    let compiler = Routing::new(ShardId(1), 0, caches.clone());
+    let mut cluster = VirtualCluster {
+        options,
+        machines: BTreeMap::new(),
+        unsampled_shards,
+        tables,
+        caches,
+        compiler,
+        boot_count: 0,
+    };
     shards.into_iter().for_each(|id| cluster.start_worker(id));
     cluster.measure_step("empty tables")?;
     for step in steps {

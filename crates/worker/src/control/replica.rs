@@ -224,10 +224,7 @@ impl Replica {
         let configurations = self.stored.get_active().into_iter().chain(&self.stored.proposal);
         // Routing decodes the same blob, and reports the error if it is malformed.
         let placements =
-            configurations.filter_map(|configuration| self.blobs.decode::<Placement>(configuration.placement).ok());
-        placements
-            .filter_map(|mut placement| placement.members.remove(&shard))
-            .flat_map(|member| member.neighbors)
-            .collect()
+            configurations.filter_map(|configuration| self.blobs.decode_arc::<Placement>(configuration.placement).ok());
+        placements.filter_map(|placement| Some(placement.members.get(&shard)?.neighbors.clone())).flatten().collect()
     }
 }

@@ -79,7 +79,7 @@ impl Reader {
                     );
                 }
             }
-            for (router, shard) in (0..).map(RouterId).zip(placement.owners) {
+            for (router, shard) in placement.owners.into_iter().flat_map(|owners| (0..).map(RouterId).zip(owners)) {
                 if let Some(node) = roster.get_worker(shard).and_then(|worker| nodes.get_mut(&worker)) {
                     node.routers.push(network.get_router_name(router).to_owned());
                 }

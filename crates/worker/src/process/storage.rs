@@ -17,8 +17,8 @@ use crate::{DurableState, Snapshot};
 
 const FILE_NAME: &str = "worker.redb";
 /// Version 2 added trees. A blob of version 1 is one leaf, so no data is converted. Version 3 appended three fields to the
-/// state. Version 4 has the roster, and no longer the last admitted process.
-const FORMAT_VERSION: u32 = 4;
+/// state. Version 4 has the roster, and no longer the last admitted process. In version 5 a placement may have several planes.
+const FORMAT_VERSION: u32 = 5;
 /// The encoded default values of the fields that version 3 appended.
 const FORMAT_3_FIELDS: &[u8] = &[0; 3];
 /// The format version and a postcard-encoded [`DurableState`].
@@ -236,7 +236,7 @@ mod tests {
         let error = open_after_edit(|transaction, _| {
             transaction.open_table(STATE).unwrap().insert((), (FORMAT_VERSION + 1, &[][..])).unwrap();
         });
-        assert!(error.contains("the format version is 5, expected 1 to 4"), "{error}");
+        assert!(error.contains("the format version is 6, expected 1 to 5"), "{error}");
     }
 
     #[test]

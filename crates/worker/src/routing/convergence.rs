@@ -1,10 +1,10 @@
 //! The stages in which one table reaches the stable state of one view.
 //!
-//! The members merge their votes up the spanning tree, and the root sends the result down. All then know which sessions
-//! are missing, and treat those as failed links. If they have one stable state with the same sessions, they converge only the
+//! The members merge their votes up the spanning tree, and the root sends the result down. From then on each plane proceeds by
+//! itself. Its shards know which sessions are missing, and treat those as failed links. If they have one stable state with the same sessions, they converge only the
 //! blocks that some member has voted for. Otherwise each block continues from the newest routes that its worker has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,8 +16,8 @@ use metaroute_network::Network;
 use metaroute_protocol::{BlobId, Placement, ShardId};
 
 use super::groups::Groups;
-use super::host_graph::HostGraph;
-use super::message::{Base, Body, Start};
+use super::host_graph::{HostGraph, TreePosition};
+use super::message::{Base, Body, Start, Starts};
 use super::peer_sessions::{PeerSessions, PeerState};
 use super::strategy::StrategyAgreement;
 use super::view::View;
@@ -60,20 +60,20 @@ pub(super) struct Inputs<'a> {
     pub(super) previous: Option<&'a Shard>,
 }
 
-#[derive(Default)]
+#[derive(Default, strum::IntoStaticStr)]
 enum Stage {
     /// Needs no peer, so it overlaps with their compilation.
     #[default]
     Planning,
     /// Waits for the joins of the peers.
-    Joining(Start),
+    Joining(Starts),
     /// Waits for the votes of the children.
-    Voting(Start),
+    Voting(Starts),
     /// Waits for the decision.
     Voted,
-    Starting(Start),
-    /// Waits for the strategy. A worker with no routers has no plan.
-    Estimating(Option<ShardPlan>, Scope),
+    Starting(Starts),
+    /// Waits for the strategy.
+    Estimating(ShardPlan, Scope, TreePosition),
     /// Waits for the bases of the peers.
     Synchronizing {
         plan: ShardPlan,
@@ -81,16 +81,9 @@ enum Stage {
     },
     Running(Box<ShardRun>),
     /// Waits for the checksums of the peers.
-    Comparing(Option<Shard>),
+    Comparing(Shard),
     /// Waits for the next view.
     Ended,
-}
-
-impl Stage {
-    fn from_run(mut run: ShardRun, sessions: &PeerSessions) -> Self {
-        run.divide_groups(sessions.sample_scale);
-        Self::Running(Box::new(run))
-    }
 }
 
 /// The blocks that a view converges.
@@ -112,8 +105,8 @@ pub(super) struct ViewConvergence {
     stage: Stage,
     /// The plan from the last stable state, and the vote for it. Both are the same in each view.
     planned: Option<(ShardPlan, Base)>,
-    votes: Vec<Start>,
-    decision: Option<Start>,
+    votes: Vec<Starts>,
+    decision: Option<Starts>,
     peer_bases: BTreeMap<ShardId, BlockBases>,
     agreement: StrategyAgreement,
     groups: Groups,
@@ -134,7 +127,7 @@ impl ViewConvergence {
         let (planned, groups) = (self.planned.take(), self.groups.create_successor());
         match std::mem::replace(self, Self { planned, groups, ..Self::default() }).stage {
             Stage::Running(run) => Some(run.create_checkpoint()),
-            Stage::Comparing(shard) => Some(shard?.checkpoint().clone()),
+            Stage::Comparing(shard) => Some(shard.checkpoint().clone()),
             _ => None,
         }
     }
@@ -168,10 +161,10 @@ impl ViewConvergence {
     fn plan_run(
         &mut self,
         decision: Start,
-        inputs: &Inputs,
+        (setup, inputs): (&Arc<ShardSetup>, &Inputs),
         (view, sessions): (&View, &mut PeerSessions),
-    ) -> (Option<ShardPlan>, Scope) {
-        let (Start { missing_sessions, base, has_routes, .. }, planned) = (decision, self.planned.take());
+    ) -> (ShardPlan, Scope) {
+        let (Start { missing_sessions, base, has_routes }, planned) = (decision, self.planned.take());
         // If a session has returned, some members may go back to their routes from before its loss.
         let initial_state = match &base {
             Some(base) if is_subset(&base.missing_sessions, &missing_sessions) => InitialState::CommonCheckpoint,
@@ -179,34 +172,24 @@ impl ViewConvergence {
             _ => InitialState::EmptyTables,
         };
         if let Some(base) = base.filter(|base| base.missing_sessions == missing_sessions) {
-            return (planned.map(|(plan, _)| plan), Scope::Workload(base.workload));
+            let (plan, _) = planned.expect("the decision has a base only if every shard of the plane has voted for it");
+            return (plan, Scope::Workload(base.workload));
         }
         let restored = inputs.checkpoint_before_outage.filter(|old| *old.missing_sessions() == missing_sessions);
         let checkpoints =
             inputs.partial_checkpoints.iter().chain(inputs.complete_checkpoints.iter().copied()).chain(restored);
-        let plan = inputs
-            .setup
-            .map(|setup| ShardPlan::new(setup.clone(), missing_sessions, checkpoints.filter(|_| has_routes)));
-        let bases = plan.as_ref().map(ShardPlan::list_bases).unwrap_or_default();
-        view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Bases(bases.clone())));
+        let plan = ShardPlan::new(setup.clone(), missing_sessions, checkpoints.filter(|_| has_routes));
+        let bases = plan.list_bases();
+        view.plane_peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Bases(bases.clone())));
         (plan, Scope::AllBlocks(initial_state))
     }
 
-    fn start_run(
-        &mut self,
-        (plan, scope): (Option<ShardPlan>, Scope),
-        strategy: RepairStrategy,
-        (view, sessions): (&View, &mut PeerSessions),
-    ) -> Stage {
+    fn start_run(&mut self, (mut plan, scope): (ShardPlan, Scope), strategy: RepairStrategy, view: &View) -> Stage {
         self.groups.first_phase = strategy.first_phase();
-        let Some(mut plan) = plan else {
-            view.peers.iter().for_each(|&peer| sessions.send_message(peer, view.header, Body::Checksum(0)));
-            return Stage::Comparing(None);
-        };
         plan.set_strategy(strategy);
         match scope {
             Scope::Workload(workload) => {
-                Stage::from_run(ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &workload), sessions)
+                Stage::Running(ShardRun::with_workload(view.header.to_checkpoint_id(), plan, &workload).into())
             }
             Scope::AllBlocks(initial_state) => Stage::Synchronizing { plan, initial_state },
         }
@@ -220,16 +203,22 @@ impl ViewConvergence {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Ended) {
             Stage::Planning => {
                 let base = self.choose_base(inputs);
-                Stage::Joining(Start {
-                    missing_sessions: view.missing_peers.iter().map(|&peer| [sessions.local, peer]).collect(),
-                    has_routers: inputs.setup.is_some(),
+                let start = Start {
+                    missing_sessions: view.missing_plane_peers.iter().map(|&peer| [sessions.local, peer]).collect(),
                     has_routes: base.is_some() || !inputs.partial_checkpoints.is_empty(),
                     base,
-                })
+                };
+                Stage::Joining(inputs.setup.map(|setup| (setup.plane(), start)).into_iter().collect())
             }
             Stage::Joining(own) if view.collect_children(sessions) => Stage::Voting(own),
             Stage::Voting(own) if self.votes.len() == view.get_children().len() => {
-                let vote = self.votes.drain(..).fold(own, Start::merge);
+                let mut vote = own;
+                for (plane, start) in self.votes.drain(..).flatten() {
+                    match vote.entry(plane) {
+                        Entry::Vacant(entry) => _ = entry.insert(start),
+                        Entry::Occupied(entry) => entry.into_mut().merge(start),
+                    }
+                }
                 match view.parent {
                     Some(parent) => sessions.send_message(parent, view.header, Body::Vote(vote)),
                     None => self.decision = Some(vote),
@@ -243,39 +232,35 @@ impl ViewConvergence {
                 }
                 Stage::Starting(decision)
             }
-            Stage::Starting(decision) => {
-                if inputs.setup.is_some() {
-                    self.groups.hosts = HostGraph::new(inputs.placement, &decision.missing_sessions, sessions.local);
-                }
-                let (plan, scope) = self.plan_run(decision, inputs, (view, sessions));
-                self.agreement.add_costs(plan.as_ref().map(ShardPlan::estimate_costs).unwrap_or_default());
-                Stage::Estimating(plan, scope)
+            Stage::Starting(mut decisions) => {
+                let Some(setup) = inputs.setup else { return Ok(Progress::Finished(None, Totals::default())) };
+                let decision = decisions.remove(&setup.plane()).expect("the decision includes the local vote");
+                self.groups.hosts = HostGraph::new(inputs.placement, &decision.missing_sessions, sessions.local);
+                let (plan, scope) = self.plan_run(decision, (setup, inputs), (view, sessions));
+                self.agreement.add_costs(plan.estimate_costs());
+                Stage::Estimating(plan, scope, self.groups.hosts.find_position(0, sessions.local))
             }
-            Stage::Estimating(plan, scope) if let Some(strategy) = self.agreement.poll_strategy(view, sessions) => {
-                self.start_run((plan, scope), strategy, (view, sessions))
+            Stage::Estimating(plan, scope, position)
+                if let Some(strategy) = self.agreement.poll_strategy((&position, view.header), sessions) =>
+            {
+                self.start_run((plan, scope), strategy, view)
             }
-            Stage::Synchronizing { plan, initial_state } if self.peer_bases.len() == view.peers.len() => {
+            Stage::Synchronizing { plan, initial_state } if self.peer_bases.len() == view.plane_peers.len() => {
                 let peer_bases = std::mem::take(&mut self.peer_bases);
-                Stage::from_run(
-                    ShardRun::new(view.header.to_checkpoint_id(), plan, peer_bases, initial_state),
-                    sessions,
-                )
+                Stage::Running(ShardRun::new(view.header.to_checkpoint_id(), plan, peer_bases, initial_state).into())
             }
             Stage::Running(run) if self.groups.is_finished(&run) => {
                 let shard = run.finish(inputs.previous);
-                for &peer in &view.peers {
+                for &peer in &view.plane_peers {
                     sessions.send_message(
                         peer,
                         view.header,
                         Body::Checksum(get_checksum(&shard, [sessions.local, peer])),
                     );
                 }
-                Stage::Comparing(Some(shard))
+                Stage::Comparing(shard)
             }
-            Stage::Comparing(None) if self.checksums.len() == view.peers.len() => {
-                return Ok(Progress::Finished(None, Totals::default()));
-            }
-            Stage::Comparing(Some(shard)) if self.checksums.len() == view.peers.len() => {
+            Stage::Comparing(shard) if self.checksums.len() == view.plane_peers.len() => {
                 let mut totals = shard.closing_audit().totals.clone();
                 for (&peer, checksum) in &self.checksums {
                     if checksum.wrapping_add(get_checksum(&shard, [peer, sessions.local])) != 0 {
@@ -297,6 +282,7 @@ impl ViewConvergence {
                 return Ok(if has_progress { Progress::Advanced } else { Progress::Blocked });
             }
         };
+        tracing::debug!(version = view.header.version, stage = <&str>::from(&self.stage), "entering a stage");
         Ok(Progress::Advanced)
     }
 }

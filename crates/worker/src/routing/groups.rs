@@ -118,10 +118,10 @@ impl Groups {
         ready.sort_by_key(|group| group.get_priority());
         let (thread_count, urgent_count) =
             (rayon::current_num_threads(), ready.partition_point(|group| !group.is_closing()));
-        let shared_count = urgent_count.min(SHARED_BLOCK_COUNT / sessions.sample_scale / run.group_size());
+        let shared_count = urgent_count.min(SHARED_BLOCK_COUNT / run.group_size());
         ready.truncate(thread_count.max(shared_count));
         let block_count = match shared_count {
-            0 | 1 => BLOCKS_PER_TURN.div_ceil(sessions.sample_scale) * thread_count.div_ceil(ready.len().max(1)),
+            0 | 1 => BLOCKS_PER_TURN * thread_count.div_ceil(ready.len().max(1)),
             _ => run.group_size(),
         };
         ready.par_iter_mut().try_for_each(|group| group.run_blocks(run, block_count))?;

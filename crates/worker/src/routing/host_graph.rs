@@ -1,11 +1,11 @@
-//! The connected hosts of one view, and the tree among them that coordinates each group.
+//! The connected hosts of one plane in one view, and the tree among them that coordinates each group.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use metaroute_engine::MissingSessions;
 use metaroute_protocol::{Placement, ShardId};
 
-/// The workers that host routers and that sessions between such workers connect to the local one. Each of them computes the same.
+/// The shards of the local plane that sessions within it connect to the local one. Each of them computes the same.
 #[derive(Default)]
 pub(super) struct HostGraph {
     /// In ascending order.
@@ -22,13 +22,11 @@ pub(super) struct TreePosition {
 
 impl HostGraph {
     pub(super) fn new(placement: &Placement, missing_sessions: &MissingSessions, local: ShardId) -> Self {
-        let mut hosts = BTreeSet::new();
-        hosts.extend(placement.owners.iter().copied());
         let (mut neighbors, mut stack) = (BTreeMap::new(), vec![local]);
         while let Some(host) = stack.pop() {
             neighbors.entry(host).or_insert_with(|| {
-                let is_connected = |&peer: &ShardId| hosts.contains(&peer) && !missing_sessions.contains([host, peer]);
-                let peers = Vec::from_iter(placement.members[&host].neighbors.iter().copied().filter(is_connected));
+                let is_connected = |&peer: &ShardId| !missing_sessions.contains([host, peer]);
+                let peers = Vec::from_iter(placement.list_plane_neighbors(host).filter(is_connected));
                 stack.extend(&peers);
                 peers
             });

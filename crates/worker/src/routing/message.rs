@@ -1,8 +1,10 @@
 //! Messages between the tables of neighboring workers.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use metaroute_engine::{BlockBases, CheckpointId, MissingSessions, RepairCosts, RepairStrategy, Workload};
-use metaroute_protocol::{BlobId, Query, ShardId, ViewId, ViewReport};
+use metaroute_protocol::{BlobId, Plane, Query, ShardId, ViewId, ViewReport};
 use serde::{Deserialize, Serialize};
 
 use super::credit::Credit;
@@ -45,14 +47,14 @@ pub(super) enum Body {
     /// The sender has dropped its table of this version.
     Leave,
     /// To the parent: how the sender's subtree can converge.
-    Vote(Start),
+    Vote(Starts),
     /// To the children: how the component converges.
-    Decision(Start),
-    /// To each peer, unless the decision has a base: what each block of the sender continues from.
+    Decision(Starts),
+    /// To each peer in the plane, unless the decision has a base: what each block of the sender continues from.
     Bases(BlockBases),
-    /// To the parent, after the decision: what the sender's subtree expects the repair to cost.
+    /// To the parent in the plane's tree, after the decision: what the sender's subtree expects the repair to cost.
     Costs(RepairCosts),
-    /// To the children: which classes start from empty tables instead, and which phases run.
+    /// To the children in the plane's tree: which classes start from empty tables instead, and which phases run.
     Strategy(RepairStrategy),
     /// The messages of one turn, each with the index of its group.
     Groups(Vec<(usize, GroupMessage)>),
@@ -75,7 +77,7 @@ pub(super) struct Join {
     pub(super) encoding: Option<Encoding>,
 }
 
-/// How a table encodes its updates. Tables of one configuration differ in `hash` only after a fault.
+/// How a table encodes its updates. Tables of one configuration and plane differ in `hash` only after a fault.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Encoding {
     pub(super) hash: u64,
@@ -83,14 +85,16 @@ pub(super) struct Encoding {
     pub(super) is_recompiled: bool,
 }
 
-/// What some workers start a convergence from.
+/// The [`Start`] of each plane in which some workers host routers.
+pub(super) type Starts = BTreeMap<Plane, Start>;
+
+/// What some workers of one plane start a convergence from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Start {
     pub(super) missing_sessions: MissingSessions,
-    pub(super) has_routers: bool,
     /// Whether some have routes that they may continue from.
     pub(super) has_routes: bool,
-    /// Present if all that host routers have the same one.
+    /// Present if all have the same one.
     pub(super) base: Option<Base>,
 }
 
@@ -104,18 +108,13 @@ pub(super) struct Base {
 }
 
 impl Start {
-    pub(super) fn merge(mut self, other: Self) -> Self {
+    pub(super) fn merge(&mut self, other: Self) {
         self.missing_sessions.merge(other.missing_sessions);
         self.has_routes |= other.has_routes;
-        let base = match (self.base, other.base) {
-            (Some(mut base), Some(other)) => {
-                base.workload.merge(&other.workload);
-                (base.id == other.id).then_some(base)
-            }
-            _ if self.has_routers && other.has_routers => None,
-            (base, other) => base.or(other),
-        };
-        Self { has_routers: self.has_routers || other.has_routers, base, ..self }
+        match (&mut self.base, other.base) {
+            (Some(base), Some(other)) if base.id == other.id => base.workload.merge(&other.workload),
+            _ => self.base = None,
+        }
     }
 }
 

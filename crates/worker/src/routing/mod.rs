@@ -104,11 +104,6 @@ impl Routing {
         }
     }
 
-    /// For a benchmark in which each block represents `scale` blocks: makes the groups and the turns that many times smaller.
-    pub fn set_sample_scale(&mut self, scale: usize) {
-        self.sessions.sample_scale = scale;
-    }
-
     /// Buffers one input, without computing.
     pub fn handle_input(&mut self, input: RoutingInput) {
         let mut tables = self.active.iter_mut().chain(&mut self.prepared);

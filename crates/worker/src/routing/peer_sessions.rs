@@ -34,23 +34,13 @@ pub(super) struct PeerSessions {
     pub(super) view_counter: u64,
     /// Counts the changes of the states and the joins.
     pub(super) revision: u64,
-    /// See [`Routing::set_sample_scale`](super::Routing::set_sample_scale).
-    pub(super) sample_scale: usize,
     pub(super) outputs: VecDeque<RoutingOutput>,
     sessions: BTreeMap<ShardId, PeerSession>,
 }
 
 impl PeerSessions {
     pub(super) fn new(local: ShardId, boot_id: u64) -> Self {
-        Self {
-            local,
-            boot_id,
-            view_counter: 0,
-            revision: 0,
-            sample_scale: 1,
-            outputs: VecDeque::new(),
-            sessions: BTreeMap::new(),
-        }
+        Self { local, boot_id, view_counter: 0, revision: 0, outputs: VecDeque::new(), sessions: BTreeMap::new() }
     }
 
     pub(super) fn get_state(&self, peer: ShardId) -> PeerState {

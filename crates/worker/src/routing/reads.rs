@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use metaroute_engine::ShardAudit;
 use metaroute_protocol::{
-    LocalReport, Query, ReadError, ReadRequest, RecentStates, ShardId, StateKey, ViewReport, WorkerId,
+    LocalReport, Query, ReadError, ReadRequest, RecentStates, ShardFibEntries, ShardId, StateKey, ViewReport, WorkerId,
     find_destinations,
 };
 
@@ -241,15 +241,17 @@ fn read_state(
     let Header { version, epoch, .. } = view.header;
     let mut audit = match (query, shard) {
         (Query::Audit, Some(shard)) => shard.run_audit(),
-        _ => ShardAudit { totals: totals.clone(), ..ShardAudit::default() },
+        _ => ShardAudit::from_totals(placement.find_plane(local).unwrap_or_default().0, totals.clone()),
     };
     audit.totals.route_change_count = totals.route_change_count;
     let mut report = ViewReport { version, epoch, audit, convergence_time: *convergence_time, ..ViewReport::default() };
     report.connectivity.add_member(local, &view.missing_peers);
     if let (Query::Routes(lookups, _), Some(shard)) = (query, shard) {
-        let destinations = find_destinations(network, lookups);
+        let mut destinations = find_destinations(network, lookups);
+        destinations.retain(|&destination| shard.has_destination(destination));
         let routers: Vec<_> = placement.list_routers(local).filter(|&router| network.is_router_live(router)).collect();
-        report.fib_entries.extend(routers.iter().copied().zip(shard.list_fib_entries(&routers, &destinations)));
+        let routers = routers.iter().copied().zip(shard.list_fib_entries(&routers, &destinations)).collect();
+        report.fib_entries.push(ShardFibEntries { destinations, routers });
     }
     report
 }

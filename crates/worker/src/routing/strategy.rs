@@ -1,10 +1,10 @@
-//! The agreement on a repair strategy: the members sum their costs up the spanning tree, and the root sends its choice down.
+//! The agreement on a repair strategy: the hosts of a plane sum their costs up a tree, and the root sends its choice down.
 
 use metaroute_engine::{RepairCosts, RepairStrategy};
 
-use super::message::Body;
+use super::host_graph::TreePosition;
+use super::message::{Body, Header};
 use super::peer_sessions::PeerSessions;
-use super::view::View;
 
 #[derive(Default)]
 pub(super) struct StrategyAgreement {
@@ -21,17 +21,21 @@ impl StrategyAgreement {
     }
 
     /// Sends what is due. Returns the strategy once, when it is known.
-    pub(super) fn poll_strategy(&mut self, view: &View, sessions: &mut PeerSessions) -> Option<RepairStrategy> {
-        if self.term_count > view.get_children().len() {
+    pub(super) fn poll_strategy(
+        &mut self,
+        (position, header): (&TreePosition, Header),
+        sessions: &mut PeerSessions,
+    ) -> Option<RepairStrategy> {
+        if self.term_count > position.children.len() {
             let Self { costs, .. } = std::mem::take(self);
-            match view.parent {
-                Some(parent) => sessions.send_message(parent, view.header, Body::Costs(costs)),
+            match position.parent {
+                Some(parent) => sessions.send_message(parent, header, Body::Costs(costs)),
                 None => self.strategy = Some(costs.choose_strategy()),
             }
         }
         let strategy = self.strategy.take()?;
-        for &child in view.get_children() {
-            sessions.send_message(child, view.header, Body::Strategy(strategy.clone()));
+        for &child in &position.children {
+            sessions.send_message(child, header, Body::Strategy(strategy.clone()));
         }
         Some(strategy)
     }

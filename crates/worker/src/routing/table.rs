@@ -55,19 +55,21 @@ impl VersionTable {
             Some(table) if table.configuration == configuration => return Ok(table),
             other => other.filter(|table| table.configuration.sources == configuration.sources),
         };
+        tracing::debug!(version = configuration.version, epoch = configuration.epoch, "building a table");
         let network = caches.networks.load_network(&configuration.network, blobs)?;
-        let placement = Arc::new(blobs.decode::<Placement>(configuration.placement)?);
+        let placement = blobs.decode_arc::<Placement>(configuration.placement)?;
         previous.iter_mut().for_each(Self::leave_view);
         let own = previous.as_ref().and_then(|table| table.setup.as_deref());
         let (base, mut setup) = (own.or(similar), None);
-        if placement.owners.contains(&local) {
+        if let Some(plane) = placement.find_plane(local) {
             let executor = caches.get_executor();
             let policy = match own {
                 Some(setup) => setup.model().compiled_policy().clone(),
                 None => load_policy(&executor, configuration.sources, compiled, blobs)?,
             };
             let model = executor.models().load_model(&policy, &network, base.map(ShardSetup::model))?;
-            setup = Some(Arc::new(ShardSetup::new(model, &placement.owners, local, base)));
+            tracing::debug!(version = configuration.version, "loaded the model");
+            setup = Some(Arc::new(ShardSetup::in_plane(model, plane, local, base)));
         }
         let (stable, checkpoint_before_outage, checkpoints) =
             previous.map(|table| (table.stable, table.checkpoint_before_outage, table.checkpoints)).unwrap_or_default();
@@ -76,10 +78,12 @@ impl VersionTable {
             epoch: configuration.epoch,
             configuration_hash: Blob::encode(&configuration).id(),
             neighbors: placement.members.get(&local).into_iter().flat_map(|member| member.neighbors.clone()).collect(),
+            plane_neighbors: placement.list_plane_neighbors(local).collect(),
             encoding: setup
                 .as_ref()
                 .map(|setup| Encoding { hash: setup.compute_encoding_hash(), is_recompiled: false }),
         };
+        tracing::debug!(version = configuration.version, "built a table");
         Ok(Self {
             setup,
             network,
@@ -227,7 +231,10 @@ impl VersionTable {
         memo::clear_cache();
         let policy = compile(setup.model().compiled_policy().sources()).map_err(|error| anyhow!("{error}"));
         match policy.and_then(|policy| Ok(Model::new(policy.into(), self.network.clone())?)) {
-            Ok(model) => *setup = Arc::new(ShardSetup::new(model.into(), &self.placement.owners, local, None)),
+            Ok(model) => {
+                let plane = self.placement.find_plane(local).expect("only a member has a setup");
+                *setup = Arc::new(ShardSetup::in_plane(model.into(), plane, local, None));
+            }
             Err(error) => tracing::error!("cannot recompile the policy: {error:#}"),
         }
         self.identity.encoding = Some(Encoding { hash: setup.compute_encoding_hash(), is_recompiled: true });
@@ -250,7 +257,8 @@ impl VersionTable {
         let state = self.get_current_state().filter(|state| state.view.collect_joins(sessions).is_some());
         let convergence = state.map(|state| {
             let (peers, missing_peers) = (state.view.peers.clone(), state.view.missing_peers.clone());
-            Convergence { view: state.view.header.view, peers, missing_peers, totals: state.totals.clone() }
+            let plane = self.setup.as_deref().map(ShardSetup::plane).unwrap_or_default();
+            Convergence { view: state.view.header.view, plane, peers, missing_peers, totals: state.totals.clone() }
         });
         TableStatus {
             version: self.identity.version,

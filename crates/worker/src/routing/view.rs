@@ -16,6 +16,8 @@ pub(super) struct TableIdentity {
     pub(super) epoch: u64,
     pub(super) configuration_hash: BlobId,
     pub(super) neighbors: Vec<ShardId>,
+    /// Those of `neighbors` that routes are exchanged with.
+    pub(super) plane_neighbors: Vec<ShardId>,
     pub(super) encoding: Option<Encoding>,
 }
 
@@ -29,6 +31,9 @@ pub(super) struct View {
     children: Option<Vec<ShardId>>,
     pub(super) peers: Vec<ShardId>,
     pub(super) missing_peers: Vec<ShardId>,
+    /// Those of `peers` and of `missing_peers` that are in the local plane.
+    pub(super) plane_peers: Vec<ShardId>,
+    pub(super) missing_plane_peers: Vec<ShardId>,
 }
 
 impl View {
@@ -62,9 +67,11 @@ impl View {
             return None;
         }
         sessions.view_counter = sessions.view_counter.max(view.counter);
-        let (missing_peers, peers) = neighbors().partition(|&peer| sessions.get_state(peer) == PeerState::Down);
+        let is_missing = |&peer: &ShardId| sessions.get_state(peer) == PeerState::Down;
+        let (missing_peers, peers) = neighbors().partition(is_missing);
+        let (missing_plane_peers, plane_peers) = table.plane_neighbors.iter().copied().partition(is_missing);
         let header = Header { version: table.version, epoch: table.epoch, view };
-        Some(Self { header, parent, depth, children: None, peers, missing_peers })
+        Some(Self { header, parent, depth, children: None, peers, missing_peers, plane_peers, missing_plane_peers })
     }
 
     pub(super) fn send_joins(&self, table: &TableIdentity, sessions: &mut PeerSessions) {
@@ -84,7 +91,7 @@ impl View {
         self.peers.iter().map(|&peer| Some((peer, self.get_join(peer, sessions)?))).collect()
     }
 
-    /// Returns a peer in this view whose encoding differs from that of `table`, with that encoding.
+    /// Returns a peer in this view and plane whose encoding differs from that of `table`, with that encoding.
     pub(super) fn find_incompatible_peer(
         &self,
         table: &TableIdentity,
@@ -93,7 +100,7 @@ impl View {
         // Once the tree is fixed, every join has been compared.
         let own = table.encoding.filter(|_| self.children.is_none())?;
         let mut encodings =
-            self.peers.iter().filter_map(|&peer| Some((peer, self.get_join(peer, sessions)?.encoding?)));
+            self.plane_peers.iter().filter_map(|&peer| Some((peer, self.get_join(peer, sessions)?.encoding?)));
         encodings.find(|(_, encoding)| encoding.hash != own.hash)
     }
 

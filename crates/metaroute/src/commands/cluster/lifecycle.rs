@@ -11,7 +11,12 @@ use metaroute_api::{Client, RolloutRequest, Status, Timeout, VerdictState, check
 use metaroute_network::NetworkFiles;
 use metaroute_policy::Sources;
 use metaroute_transport::{CONFIG_FILE_NAME, ClusterConfig, Role, Settings, create_local_cluster};
-use std::{fs::File, num::NonZeroUsize, path::PathBuf, time::Instant};
+use std::{
+    fs::File,
+    num::{NonZeroU32, NonZeroUsize},
+    path::PathBuf,
+    time::Instant,
+};
 
 pub(super) const DEFAULT_WORKER_COUNT: u32 = 8;
 pub(super) const WORKER_COUNT_RANGE: std::ops::RangeInclusive<i64> = 1..=2000;
@@ -33,6 +38,9 @@ pub(crate) struct UpArguments {
     /// How many of those get no routers, so that they can replace one that fails [default: none of up to 32 workers]
     #[arg(long, value_name = "N", requires = "network")]
     standbys: Option<u32>,
+    /// Divide the destinations of a new cluster among N sets of workers [default: 1 for up to 32 hosts, else one for every 4]
+    #[arg(long, value_name = "N", requires = "network")]
+    planes: Option<NonZeroU32>,
     /// Compute threads for each node of a new cluster [default: one for each core, or fewer with over 8 workers]
     #[arg(long, value_name = "N", requires = "network")]
     threads: Option<NonZeroUsize>,
@@ -107,6 +115,7 @@ impl UpArguments {
             let mut settings = choose_local_settings(worker_count);
             settings.thread_count = self.threads.or(settings.thread_count);
             settings.standby_count = self.standbys.unwrap_or_default();
+            settings.plane_count = self.planes;
             ensure!(
                 settings.standby_count < worker_count,
                 "--standbys must be less than the number of workers ({worker_count})"

@@ -112,7 +112,7 @@ impl Arguments {
         }?;
         if let (Some(path), Some(FinalRoutes { network, get_fib_entry })) = (&self.routes_out, &outcome.routes) {
             let version = outcome.report.phases.last().map(|phase| phase.version);
-            let get_version = |router| version.filter(|_| network.is_router_live(router));
+            let get_version = |router, _: &_| version.filter(|_| network.is_router_live(router));
             let rows = analysis::list_routes(network, &lookups, get_version, get_fib_entry);
             write_output_file(path, |file| Ok(analysis::write_routes_csv(rows, file)?))?;
         }

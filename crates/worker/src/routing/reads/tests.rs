@@ -1,5 +1,7 @@
 //! The reuse of audits.
 
+use std::collections::BTreeSet;
+
 use metaroute_network::{Event, Network};
 use metaroute_policy::Sources;
 use metaroute_protocol::{Blob, BlobStore, Configuration, NetworkReference, Placement, Topology};
@@ -13,7 +15,7 @@ const MARKED_COUNT: u64 = 1000;
 fn create_tables(events: &[Event]) -> Box<TableSet> {
     let network = Network::from_csv("name\na\nb", "router,neighbor\na,b", "prefix,router\n10.0.0.0/8,a").unwrap();
     let sources = Sources::from_text("hops.mr", "policy hops = distance(max = 9) { originate 0  extend add 1 }");
-    let placement = Placement::compute(&Topology::from(&network), &[ShardId(1)].into(), |_| None);
+    let placement = Placement::compute(&Topology::from(&network), &BTreeSet::from([ShardId(1)]));
     let mut blobs = BlobStore::default();
     let [sources, inventory, batch, placement] =
         [Blob::encode(&sources), Blob::encode(&network), Blob::encode(&events), Blob::encode(&placement)]

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use metaroute_protocol::{NetworkReference, Topology};
 
 use super::*;
@@ -14,7 +16,7 @@ fn create_sources(extension: &str) -> metaroute_policy::Sources {
 fn create_tables() -> Box<TableSet> {
     let network = Network::from_csv("name\na\nb", "router,neighbor\na,b", "prefix,router\n10.0.0.0/8,a\n11.0.0.0/8,b");
     let (network, mut blobs) = (network.unwrap(), BlobStore::default());
-    let placement = Placement::compute(&Topology::from(&network), &[1, 2].map(ShardId).into(), |_| None);
+    let placement = Placement::compute(&Topology::from(&network), &BTreeSet::from([1, 2].map(ShardId)));
     let active = Some(Configuration {
         version: 1,
         sources: blobs.insert(Blob::encode(&create_sources("add 1"))),
@@ -38,7 +40,7 @@ fn create_workers(is_recompiled: bool) -> [Routing; 2] {
     policy.sources = create_sources("add 1");
     let table = workers[0].active.as_mut().unwrap();
     let model = Model::new(policy.into(), table.network.clone()).unwrap();
-    let setup = ShardSetup::new(model.into(), &table.placement.owners, ShardId(1), None);
+    let setup = ShardSetup::new(model.into(), &table.placement.owners[0], ShardId(1), None);
     table.identity.encoding = Some(Encoding { hash: setup.compute_encoding_hash(), is_recompiled });
     table.setup = Some(setup.into());
     workers
@@ -88,7 +90,7 @@ fn panic_in_the_prepared_table_leaves_the_active_one() {
     let active = tables.active.clone().unwrap();
     let mut placement: Placement = tables.blobs.decode(active.placement).unwrap();
     // The engine panics if a router has no owner.
-    placement.owners = [ShardId(1)].into();
+    placement.owners = vec![vec![ShardId(1)]];
     tables.prepared =
         Some(Configuration { version: 2, placement: tables.blobs.insert(Blob::encode(&placement)), ..active });
     workers[0].handle_input(RoutingInput::Configure(tables));
