@@ -3,12 +3,14 @@
 //! `cargo run --release -p metaroute-analysis --example benchmark_bases -- NETWORK ASSERTIONS WORKER_COUNT BASE EDIT...`
 //!
 //! Each edit is verified after a deployment of the previous one, for a second copy, and after route events.
+//! `PRELOADED_EVENT_COUNT` events precede those.
 
 use itertools::Itertools;
 use metaroute_analysis::*;
-use metaroute_network::{Event, Network};
+use metaroute_network::Network;
 use metaroute_policy::{Sources, Timings, time_stage};
-use std::{error::Error, path::Path, sync::Arc};
+use metaroute_testing::RouteFeed;
+use std::{error::Error, path::Path, sync::Arc, time::Instant};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -66,14 +68,18 @@ fn main() -> Result<(), Box<dyn Error>> {
         update_bases(&state, deployed)?;
         run_task("second copy", &state, edit, create_dry_run(deployed), (&copy, Retention::Shared))?;
     }
-    let mut destinations = state.network.list_destinations().step_by(state.network.destination_count() / 997 + 1);
-    for edit in policies.iter().take(5) {
-        for destination in destinations.by_ref().take(EVENTS_PER_VERDICT) {
-            state.network.apply(&Event::Withdraw { prefix: state.network.get_prefix(destination), router: None })?;
-        }
+    let mut feed = RouteFeed::new(&state.network, 0);
+    let preloaded_count = std::env::var("PRELOADED_EVENT_COUNT").map_or(Ok(0), |count| count.parse())?;
+    feed.by_ref().take(preloaded_count).try_for_each(|event| state.network.apply(&event))?;
+    let base = &policies[policies.len().saturating_sub(2)];
+    for edit in policies.iter().cycle().take(3 * policies.len()) {
+        let (previous, start) = (state.network.clone(), Instant::now());
+        feed.by_ref().take(EVENTS_PER_VERDICT).try_for_each(|event| state.network.apply(&event))?;
+        drop(previous);
+        println!("{:<22}{:8.1} ms", "apply events", start.elapsed().as_secs_f64() * 1e3);
         state.epoch += 1;
-        let base = &policies[policies.len().saturating_sub(2)];
         run_task("verdict after events", &state, edit, create_dry_run(base), (&share, Retention::Shared))?;
+        run_task("the same again", &state, edit, create_dry_run(base), (&share, Retention::Shared))?;
     }
     Ok(())
 }

@@ -26,10 +26,12 @@ pub fn to_audit_report(result: Result<LocalReport, ReadError>, has_quorum: bool)
         Err(error) => return Err(error.into()),
     };
     let (outage, members) = (local.describe_outage(), &local.report.connectivity.members);
+    let (events, event_count) = local.network.summarize_events();
     Ok(AuditReport {
         phase: PhaseReport { converged: !members.is_empty(), ..local.report.to_phase_report(&local.network) },
         epoch: local.report.epoch,
-        events: local.network.list_events_in_force().iter().map(ToString::to_string).collect(),
+        events,
+        event_count,
         has_quorum,
         is_version_confirmed: !local.report.is_version_unconfirmed,
         workers: local.roster.list_nodes(members),

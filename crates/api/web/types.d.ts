@@ -57,6 +57,8 @@ type Status = {
   prohibited_count: number | null;
   nodes: NodeStatus[];
   events: string[];
+  event_count: number;
+  events_hash?: string;
   rollouts: RolloutStatus[];
 };
 type Region = { name: string; routers: string[]; live_router_count: number; versions: number[]; workers: string[] };
@@ -203,6 +205,8 @@ type Verdict = {
   assertions: AssertionResult[];
   warnings: string[];
   events: string[];
+  event_count: number;
+  events_hash?: string;
 };
 /** After a restore, another source can have the same `version`. `isDiscarded` is set once the history is known to lack this one. */
 type VersionSource = {

@@ -15,8 +15,12 @@ impl Network {
             Event::LinkSet { router, neighbor, attributes } => self.set_link_attributes(router, neighbor, attributes),
             Event::RouterCrash { router } => self.set_router_crashed(router, true),
             Event::RouterRestart { router } => self.set_router_crashed(router, false),
-            Event::Withdraw { prefix, router } => self.withdraw_prefix(*prefix, router.as_deref()),
-            Event::Announce { prefix, router, attributes } => self.announce_prefix(*prefix, router, attributes),
+            Event::Withdraw { prefix, router } => {
+                self.edit_originations(*prefix, |network| network.withdraw_prefix(*prefix, router.as_deref()))
+            }
+            Event::Announce { prefix, router, attributes } => {
+                self.edit_originations(*prefix, |network| network.announce_prefix(*prefix, router, attributes))
+            }
             Event::Isolate { attribute, values } => self.isolate_routers(event, attribute, values),
             Event::Heal => {
                 let faults = self.faults.make_mut();
@@ -69,6 +73,21 @@ impl Network {
             let texts = values.iter().zip(&old_texts).map(|(value, old_text)| value.unwrap_or(old_text));
             *profile = table.attributes.intern_profile(texts, None);
         }
+        Ok(())
+    }
+
+    /// Runs `edit`, which changes only `prefix`, and keeps the count of the events in force.
+    fn edit_originations(
+        &mut self,
+        prefix: IpNet,
+        edit: impl FnOnce(&mut Self) -> Result<(), Problem>,
+    ) -> Result<(), Problem> {
+        let existing = self.find_destination(&prefix);
+        let old_count = existing.map_or(0, |destination| self.count_destination_events(destination));
+        let destination = existing.unwrap_or(DestinationId::from_index(self.destination_count()));
+        edit(self)?;
+        let count = self.count_route_events() + self.count_destination_events(destination) - old_count;
+        self.origins.make_mut().event_count = count;
         Ok(())
     }
 

@@ -69,6 +69,9 @@ pub(crate) struct OriginTable {
     /// events are stored, so this is not part of the stored format.
     #[serde(skip)]
     pub(crate) full_withdrawals: BTreeSet<DestinationId>,
+    /// The number of announcements and withdrawals in force.
+    #[serde(skip)]
+    pub(crate) event_count: usize,
 }
 
 impl OriginTable {

@@ -1,19 +1,35 @@
 //! The events in force: the difference between a network's state and its files.
 
-use crate::{ArcId, DestinationId, Event, Network, Origination};
+use crate::{ArcId, DestinationId, Event, LinkId, Network, Origination, RouterId};
 use metaroute_policy::Program;
+use std::collections::BTreeSet;
+
+/// A summary of the events in force lists this many announcements and withdrawals.
+const MAX_LISTED_ROUTE_EVENT_COUNT: usize = 100;
+
+/// An event in force of one destination.
+enum RouteEvent {
+    Announce(Origination),
+    Withdraw(Option<RouterId>),
+}
 
 impl Network {
     /// Returns true if the current state differs from the files.
     pub fn has_events_in_force(&self) -> bool {
-        let has_events = |destination| {
-            let mut events = Vec::new();
-            self.push_destination_events(destination, &mut events);
-            !events.is_empty()
-        };
-        // Beside a feed of routes, this ends at one of the first destinations.
-        (self.origins.is_edited() && self.list_destinations().any(has_events))
-            || !self.list_events_in_force().is_empty()
+        self.count_route_events() > 0 || !self.list_topology_events().is_empty()
+    }
+
+    /// Returns the number of announcements and withdrawals in force, in constant time.
+    pub fn count_route_events(&self) -> usize {
+        self.origins.event_count
+    }
+
+    /// Returns the text of the events in force, with only the first announcements and withdrawals, and the number of all.
+    pub fn summarize_events(&self) -> (Vec<String>, usize) {
+        let events = self.list_topology_events();
+        let count = events.len() + self.count_route_events();
+        let listed = self.list_all_route_events().take(self.count_route_events().min(MAX_LISTED_ROUTE_EVENT_COUNT));
+        (events.into_iter().chain(listed).map(|event| event.to_string()).collect(), count)
     }
 
     /// Returns the network of the files alone.
@@ -62,17 +78,28 @@ impl Network {
     ///
     /// Its length is bounded by the size of the network, whatever the number of events applied.
     pub fn list_events_in_force(&self) -> Vec<Event> {
+        self.list_topology_events().into_iter().chain(self.list_all_route_events()).collect()
+    }
+
+    /// Lists the events in force of the links and the routers.
+    pub fn list_topology_events(&self) -> Vec<Event> {
         let mut events = Vec::new();
-        if self.faults.is_edited() || self.arcs.is_edited() {
-            self.list_links().for_each(|link| self.push_link_events(link.forward_arc(), &mut events));
+        if !self.faults.is_edited() && !self.arcs.is_edited() {
+            return events;
         }
+        let is_changed = |&link: &LinkId| {
+            let has_profile =
+                |arc: ArcId| self.arcs.profiles[arc.index()] == self.arcs.original().profiles[arc.index()];
+            self.faults.is_link_down[link.index()] || !link.arcs().into_iter().all(has_profile)
+        };
+        let find_first_arc = |link: LinkId| {
+            let arc = link.forward_arc();
+            self.find_arcs(self.get_receiver(arc), self.get_sender(arc)).first().unwrap_or(&arc).link().forward_arc()
+        };
+        let arcs = BTreeSet::from_iter(self.list_links().filter(is_changed).map(find_first_arc));
+        arcs.into_iter().for_each(|arc| self.push_link_events(arc, &mut events));
         let crashed = self.list_routers().filter(|&router| !self.is_router_live(router));
         events.extend(crashed.map(|router| Event::RouterCrash { router: self.get_router_name(router).to_owned() }));
-        if self.origins.is_edited() {
-            for destination in self.list_destinations() {
-                self.push_destination_events(destination, &mut events);
-            }
-        }
         events.extend_from_slice(&self.faults.isolates);
         events
     }
@@ -111,31 +138,61 @@ impl Network {
             .collect()
     }
 
-    fn push_destination_events(&self, destination: DestinationId, events: &mut Vec<Event>) {
-        let (prefix, loaded) = (self.get_prefix(destination), self.origins.original());
-        let current = self.get_originations(destination);
+    /// They are in the order of the destinations, so the prefixes that they add get the same ids again.
+    fn list_all_route_events(&self) -> impl Iterator<Item = Event> {
+        let destinations = self.list_destinations().take_while(|_| self.count_route_events() > 0);
+        destinations.filter(|&id| self.has_changed_originations(id)).flat_map(|id| self.list_route_events(id))
+    }
+
+    #[inline]
+    fn has_changed_originations(&self, destination: DestinationId) -> bool {
+        self.get_inventory_origin_set(destination) != Some(self.get_origin_set(destination))
+            || self.origins.full_withdrawals.contains(&destination)
+    }
+
+    /// Lists the announcements and withdrawals in force of `destination`.
+    pub fn list_route_events(&self, destination: DestinationId) -> Vec<Event> {
+        let (prefix, mut events) = (self.get_prefix(destination), Vec::new());
+        self.visit_route_events(destination, |event| {
+            events.push(match event {
+                RouteEvent::Announce(origination) => self.create_announcement(destination, origination),
+                RouteEvent::Withdraw(router) => {
+                    Event::Withdraw { prefix, router: router.map(|router| self.get_router_name(router).to_owned()) }
+                }
+            })
+        });
+        events
+    }
+
+    pub(crate) fn count_destination_events(&self, destination: DestinationId) -> usize {
+        let mut count = 0;
+        self.visit_route_events(destination, |_| count += 1);
+        count
+    }
+
+    fn visit_route_events(&self, destination: DestinationId, mut visit: impl FnMut(RouteEvent)) {
+        if !self.has_changed_originations(destination) {
+            return;
+        }
+        let (current, loaded) = (self.get_originations(destination), self.origins.original());
         let is_fully_withdrawn = self.origins.full_withdrawals.contains(&destination);
         let original = match destination.index().checked_sub(loaded.set_ids.len()) {
-            None if loaded.set_ids[destination.index()] == self.get_origin_set(destination) && !is_fully_withdrawn => {
-                return;
-            }
             None => loaded.get_originations(destination),
             Some(index) if current.is_empty() || is_fully_withdrawn => {
                 let first = &self.origins.first_announcements[index];
-                events.push(self.create_announcement(destination, *first));
+                visit(RouteEvent::Announce(*first));
                 std::slice::from_ref(first)
             }
             Some(_) => &[],
         };
         let is_removed = |old: &&Origination| current.binary_search_by_key(&old.router, |new| new.router).is_err();
         if is_fully_withdrawn {
-            events.push(Event::Withdraw { prefix, router: None });
+            visit(RouteEvent::Withdraw(None));
         } else {
-            let names = original.iter().filter(is_removed).map(|old| self.get_router_name(old.router).to_owned());
-            events.extend(names.map(|name| Event::Withdraw { prefix, router: Some(name) }));
+            original.iter().filter(is_removed).for_each(|old| visit(RouteEvent::Withdraw(Some(old.router))));
         }
         let added = current.iter().filter(|new| is_fully_withdrawn || original.binary_search(new).is_err());
-        events.extend(added.map(|&new| self.create_announcement(destination, new)));
+        added.for_each(|&new| visit(RouteEvent::Announce(new)));
     }
 
     fn create_announcement(&self, destination: DestinationId, origination: Origination) -> Event {

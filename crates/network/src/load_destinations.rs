@@ -80,6 +80,7 @@ impl Runs {
         (
             columns.0,
             OriginTable {
+                event_count: 0,
                 attributes,
                 sets,
                 set_ids: columns.1,

@@ -6,7 +6,10 @@ use metaroute_analysis::Job;
 use metaroute_policy::Sources;
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, BlobId, BlobStore, CompiledReference, MAX_DIRECT_LENGTH, PatchReference};
+use crate::{Blob, BlobId, BlobStore, CompiledReference, MAX_DIRECT_LENGTH, NetworkReference, PatchReference};
+
+/// About a hundred events.
+const MAX_INLINE_EVENTS_LENGTH: u64 = 8 << 10;
 
 /// Its length is bounded, and cloning is cheap.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,6 +69,21 @@ impl EncodedJob {
         if let Some(reference) = blobs.insert_patch(old, new) {
             self.patches.push(reference);
             self.inline_blob(reference.patch, blobs);
+        }
+    }
+
+    /// Adds the patch that gives the snapshot of `network`, and its newest batches, which the running network may not have yet.
+    pub fn add_events(
+        &mut self,
+        network: &NetworkReference,
+        snapshot_patch: Option<PatchReference>,
+        blobs: &BlobStore,
+    ) {
+        self.patches.extend(snapshot_patch);
+        let mut length = 0;
+        for &id in network.event_batches.iter().rev() {
+            length += id.length;
+            self.inline_blobs.extend(blobs.get(id).filter(|_| length <= MAX_INLINE_EVENTS_LENGTH));
         }
     }
 

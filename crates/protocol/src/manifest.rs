@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::BlobId;
+use crate::{Blob, BlobId};
 
 /// The position of an entry in the Raft log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub struct LogPosition {
 pub struct NetworkReference {
     /// A `Network`.
     pub inventory: BlobId,
-    /// Each is a `Vec<Event>`. They apply in order, and may be replaced with any equivalent shorter list.
+    /// An [`EventHistory`](crate::EventHistory). A `Vec<Event>` may be appended.
     pub event_batches: Vec<BlobId>,
 }
 
@@ -33,7 +33,7 @@ impl NetworkReference {
 /// Everything that determines one routing table. Workers exchange routes only under equal configurations.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Configuration {
-    /// The policy version. A number is never reused, even after an abort.
+    /// The policy version. A reserved number is never reused, even after an abort. A proposal may precede the reservation.
     pub version: u64,
     /// The `Sources` of that version.
     pub sources: BlobId,
@@ -45,6 +45,10 @@ pub struct Configuration {
 }
 
 impl Configuration {
+    pub fn compute_id(&self) -> BlobId {
+        Blob::encode(self).id()
+    }
+
     /// Lists the blobs that a worker needs to run this configuration.
     pub fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
         [self.placement, self.sources].into_iter().chain(self.network.list_blobs())

@@ -12,9 +12,9 @@ use metaroute_analysis::{Retention, SliceSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, Blob, BlobId, CHUNK_LENGTH, Chunk, ChunkRequest, Configuration, EncodedJob, Lane, Lease, LogPosition,
-    Manifest, NetworkReference, PatchReference, ReadError, ReadRequest, Relay, Roster, TableStatus, ViewReport,
-    WorkerId,
+    Assignment, Blob, BlobId, CHUNK_LENGTH, Chunk, ChunkRequest, CompiledReference, Configuration, EncodedJob, Lane,
+    Lease, LogPosition, Manifest, NetworkReference, PatchReference, ReadError, ReadRequest, Relay, Roster, TableStatus,
+    ViewReport, WorkerId,
 };
 
 /// A worker sends its status to every controller at this interval, and to the leader whenever it changes.
@@ -123,6 +123,8 @@ pub struct Directive {
     pub manifest: Option<Manifest>,
     /// The configuration to store and converge in a second table. Its removal without a commit is an abort.
     pub proposal: Option<Configuration>,
+    /// The compiled policy of `proposal`, unless it has the committed sources.
+    pub compiled: Option<CompiledReference>,
     /// The newest version that every host that is not stopped has activated, for `status --node`.
     pub deployed_version: u64,
     /// The hosts that rollouts skip, each with the entry that says so.
@@ -204,6 +206,8 @@ pub struct WorkerStatus {
     pub active: Option<TableStatus>,
     /// The table of the stored proposal. Its convergence acknowledges a prepare.
     pub prepared: Option<TableStatus>,
+    /// The [`Configuration::compute_id`] of that proposal. Until its number is reserved, others may have the same one.
+    pub proposal_id: Option<BlobId>,
     /// Why the worker cannot follow the directive, such as a full disk.
     pub error: Option<String>,
 }

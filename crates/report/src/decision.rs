@@ -87,6 +87,11 @@ pub fn format_count(count: u64, noun: &str) -> String {
 
 /// Joins the first of `names`, or returns `None` if there are none.
 pub fn summarize_names(names: &[String]) -> Option<String> {
-    let listed = names.chunks(LIST_LIMIT).next()?.join(", ");
-    Some(if names.len() > LIST_LIMIT { format!("{listed} and {} more", names.len() - LIST_LIMIT) } else { listed })
+    summarize_first_names(names, names.len())
+}
+
+/// As [`summarize_names`], for the first `names` of `count`.
+pub fn summarize_first_names(names: &[String], count: usize) -> Option<String> {
+    let (listed, count) = (names.chunks(LIST_LIMIT).next()?.join(", "), count.max(names.len()));
+    Some(if count > LIST_LIMIT { format!("{listed} and {} more", count - LIST_LIMIT) } else { listed })
 }

@@ -82,8 +82,13 @@ pub struct Verdict {
     /// The versions that the change undoes, and whose attached assertions end with it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub detached_versions: Vec<u64>,
-    /// The injected events in force.
+    /// The injected events in force: all of links and routers, and the first 100 announcements and withdrawals.
     pub events: Vec<String>,
+    /// The number of all events in force. It is 0 in verdicts of 0.6.0 and earlier, which list all.
+    pub event_count: usize,
+    /// Identifies the events in force. Empty if there are none, and in verdicts of 0.6.0 and earlier.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub events_hash: String,
     /// Identifies the assertions that were stored at the time. Empty on files, and in verdicts of 0.6.0 and earlier.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub assertions_hash: String,

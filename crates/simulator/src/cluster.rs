@@ -65,10 +65,16 @@ pub(crate) struct Cluster<L> {
     pub(crate) now: Duration,
     pub(crate) rng: TestRng,
     pub(crate) leader: L,
-    /// Every configuration that a worker has stored, by version and epoch.
+    /// Every committed configuration that a worker has stored, by version and epoch.
     pub(crate) intents: BTreeMap<(u64, u64), Intent>,
+    /// Every proposal that a worker has stored, by its ID.
+    pub(crate) proposed_intents: BTreeMap<BlobId, Intent>,
+    /// The proposal of each view that was reported for a prepared table.
+    pub(crate) proposal_ids: BTreeMap<ViewId, BlobId>,
     /// Each (worker, version, epoch) that was ever on that worker's disk.
     pub(crate) stored_versions: BTreeSet<(WorkerId, u64, u64)>,
+    /// Each (worker, version, sources) that was ever on that worker's disk.
+    pub(crate) stored_sources: BTreeSet<(WorkerId, u64, BlobId)>,
     /// Each (worker, version) by which that worker has ever forwarded.
     pub(crate) active_versions: BTreeSet<(WorkerId, u64)>,
     pub(crate) disks: BTreeMap<WorkerId, Disk>,
@@ -113,7 +119,10 @@ impl<L: ControlModel> Cluster<L> {
             rng: create_rng(seed),
             leader,
             intents: BTreeMap::new(),
+            proposed_intents: BTreeMap::new(),
+            proposal_ids: BTreeMap::new(),
             stored_versions: BTreeSet::new(),
+            stored_sources: BTreeSet::new(),
             active_versions: BTreeSet::new(),
             disks: BTreeMap::new(),
             cuts: BTreeSet::new(),
@@ -280,6 +289,8 @@ impl<L: ControlModel> Cluster<L> {
         }
         let status = process.worker.status();
         self.active_versions.extend(status.active.as_ref().map(|table| (id, table.version)));
+        let prepared = status.prepared.as_ref().and_then(|table| table.convergence.as_ref());
+        self.proposal_ids.extend(prepared.map(|convergence| convergence.view).zip(status.proposal_id));
         for table in status.active.iter().chain(&status.prepared) {
             if let Some((convergence, assignment)) = table.convergence.as_ref().zip(status.assignment) {
                 self.convergences
@@ -366,9 +377,16 @@ impl<L: ControlModel> Cluster<L> {
             return self.send_input(id, Input::Stored(Err("the disk is full".to_owned())));
         }
         for configuration in snapshot.state.get_active().into_iter().chain(&snapshot.state.proposal) {
-            let &Configuration { version, epoch, .. } = configuration;
-            self.intents.entry((version, epoch)).or_insert_with(|| Intent::load(configuration, &snapshot.blobs));
-            self.stored_versions.insert((id, version, epoch));
+            self.stored_versions.insert((id, configuration.version, configuration.epoch));
+            self.stored_sources.insert((id, configuration.version, configuration.sources));
+        }
+        if let Some(active @ &Configuration { version, epoch, .. }) = snapshot.state.get_active() {
+            self.intents.entry((version, epoch)).or_insert_with(|| Intent::load(active, &snapshot.blobs));
+        }
+        if let Some(proposal) = &snapshot.state.proposal {
+            self.proposed_intents
+                .entry(proposal.compute_id())
+                .or_insert_with(|| Intent::load(proposal, &snapshot.blobs));
         }
         self.get_disk(id).snapshot = snapshot;
         self.send_input(id, Input::Stored(Ok(())));

@@ -258,6 +258,10 @@ impl Cluster {
                 let input = task.merge_results();
                 self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
             }
+            Output::Fold(task) => {
+                let input = task.fold_events();
+                self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
+            }
             Output::ProbeProcess { id, boot_id } => self.probe_process(term, id, boot_id),
             Output::Response(id, result)
                 if matches!(*result, Err(ApiError { kind: ErrorKind::Busy, .. })) && self.is_injection(id) =>

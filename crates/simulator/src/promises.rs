@@ -100,7 +100,7 @@ impl Cluster {
         self.send_submission(submission);
     }
 
-    fn send_submission(&mut self, submission: Submission) {
+    pub(crate) fn send_submission(&mut self, submission: Submission) {
         let request = Box::new(submission.clone());
         self.start_client(
             move || Request::Write(Write::RollOut(request.clone())),
@@ -139,7 +139,7 @@ impl Cluster {
     pub(crate) fn check_transition(&mut self, previous: &State) {
         let state = self.leader.state.clone();
         self.check_moves(previous);
-        let Some(&Configuration { version, epoch, sources, .. }) = state.get_active() else { return };
+        let Some(&Configuration { version, sources, .. }) = state.get_active() else { return };
         let required = state.fleet.hosts.values().map(|host| host.worker).filter(|id| !state.workers[id].is_stopped);
         if version != previous.get_committed_version() {
             assert!(version > previous.get_committed_version(), "P6: version {version} is out of order");
@@ -149,7 +149,7 @@ impl Cluster {
             self.leader.history.edits.record_version(&state);
             for id in required.clone() {
                 assert!(
-                    self.stored_versions.contains(&(id, version, epoch)),
+                    self.stored_sources.contains(&(id, version, sources)),
                     "P4: worker {id} never prepared {version}"
                 );
             }

@@ -163,13 +163,17 @@ impl<L: ControlModel> Cluster<L> {
 
     /// Asserts that every view that all its members reported as converged had the routes of its links.
     fn assert_past_convergences(&mut self) {
-        self.convergences.retain(|_, tables| {
+        self.convergences.retain(|view, tables| {
             let references: BTreeMap<_, _> = tables.iter().map(|(&worker, table)| (worker, table)).collect();
             let &TableStatus { version, epoch, .. } = tables.values().next().unwrap();
             let Some(totals) = merge_tables(&references, version, epoch) else { return true };
             let is_connected = |worker, peer| tables[&worker].convergence.as_ref().unwrap().peers.contains(&peer);
             let members = tables.keys().copied().collect();
-            self.intents[&(version, epoch)].solve_component(&members, is_connected).assert_totals(&totals);
+            let proposed = self.proposal_ids.get(view).map(|id| &self.proposed_intents[id]);
+            proposed
+                .unwrap_or_else(|| &self.intents[&(version, epoch)])
+                .solve_component(&members, is_connected)
+                .assert_totals(&totals);
             false
         });
     }

@@ -9,7 +9,7 @@ const createDraft = (base) => ({ base, sources: base.source, message: "", overri
 let newest = { version: 0, source: { root: "", files: { "": "" } }, source_hash: "" };
 let draft = createDraft(newest);
 /** @type {string[]} */
-let eventsInForce = [];
+let eventsHash = "";
 let assertionsHash = "";
 /** @type {Set<() => void>} */
 const listeners = new Set();
@@ -95,8 +95,8 @@ export function setNewestVersion(version) {
 }
 
 /** @param {Status} status */
-export function setGateInputs({ events, assertions_hash }) {
-  [eventsInForce, assertionsHash] = [events, assertions_hash];
+export function setGateInputs({ events_hash = "", assertions_hash }) {
+  [eventsHash, assertionsHash] = [events_hash, assertions_hash];
   setDraft(draft);
 }
 
@@ -105,8 +105,7 @@ export function describeOutdatedVerdict(verdict) {
   if (verdict?.state !== "passed") return;
   if (newest.version > verdict.base_version)
     return `Version ${newest.version} was committed after the verdict. Verify again.`;
-  if (verdict.events.join("\n") !== eventsInForce.join("\n"))
-    return "The events in force changed after the verdict. Verify again.";
+  if ((verdict.events_hash ?? "") !== eventsHash) return "The events in force changed after the verdict. Verify again.";
   if (verdict.assertions_hash !== assertionsHash)
     return "The stored assertions changed after the verdict. Verify again.";
 }

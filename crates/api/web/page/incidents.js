@@ -97,7 +97,7 @@ export const showIncidents = (status, { overloads, notice }) => {
       notice && createBadge("", "loads unknown"),
       status.committed_version > status.deployed_version &&
         createBadge("committed", `committed, v${status.deployed_version} deployed`),
-      status.events.length > 0 && createLink("#network", `events in force: ${formatCount(status.events.length)}`),
+      status.event_count > 0 && createLink("#network", `events in force: ${formatCount(status.event_count)}`),
     ].map((item) => item && [item, " "]),
   );
   setContent(

@@ -131,7 +131,7 @@ function createSummary(verdict, controls) {
         ` routes converged in ${phase.convergence_seconds.toFixed(2)} s, with `,
         phase.violation_count,
         " audit violations and ",
-        verdict.events.length,
+        Math.max(verdict.event_count, verdict.events.length),
         " events in force.",
       ),
     verdict.request_id && createLink(formatUrl("#history", { verdict: verdict.request_id }), "Link to this verdict"),

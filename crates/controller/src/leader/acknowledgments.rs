@@ -77,7 +77,7 @@ pub(super) fn check_health(workers: &[HostView]) -> Result<(), WaitReason> {
 /// Fails if a table that `get_table` selects has converged without a link between two workers that are not stopped.
 pub(super) fn check_connections(
     workers: &[HostView],
-    get_table: fn(&WorkerStatus) -> Option<&TableStatus>,
+    get_table: impl Fn(&WorkerStatus) -> Option<&TableStatus> + Copy,
 ) -> Result<(), WaitReason> {
     let required = || workers.iter().filter(|worker| worker.state != NodeState::Stopped);
     let required_shards = BTreeSet::from_iter(required().map(|worker| worker.shard));
@@ -94,7 +94,7 @@ pub(super) fn check_connections(
 pub(super) fn collect_acknowledgments(
     workers: &[HostView],
     configuration: &Configuration,
-    get_table: fn(&WorkerStatus) -> Option<&TableStatus>,
+    get_table: impl Fn(&WorkerStatus) -> Option<&TableStatus> + Copy,
 ) -> Result<Totals, WaitReason> {
     check_health(workers)?;
     let &Configuration { version, epoch, .. } = configuration;

@@ -26,11 +26,18 @@ pub(super) struct Monitor {
     route_change_counts: BTreeMap<ShardId, (Incarnation, u64)>,
     disturbance_time: Option<Duration>,
     convergence_time: Duration,
+    /// When that convergence ended.
+    end_time: Duration,
 }
 
 impl Monitor {
     pub(super) fn new(configuration: Option<Configuration>) -> Self {
         Self { configuration, ..Self::default() }
+    }
+
+    /// Returns when the last convergence ended, and its duration.
+    pub(super) fn get_last_convergence(&self) -> (Duration, Duration) {
+        (self.end_time, self.convergence_time)
     }
 
     /// Returns what led from the last quiescent state to this one, or `None` if the network has not reconverged.
@@ -94,7 +101,7 @@ impl Leader {
         let cause = monitor.find_cause(&active, &connectivity, route_change_count > 0);
         let start_time = monitor.disturbance_time.take().unwrap_or(self.now);
         if cause.is_some() || monitor.configuration.as_ref() != Some(&active) {
-            monitor.convergence_time = self.now - start_time;
+            (monitor.convergence_time, monitor.end_time) = (self.now - start_time, self.now);
         }
         if let Some(cause) = cause {
             monitor.samples.drain(..(monitor.samples.len() + 1).saturating_sub(ConvergenceSample::MAX_COUNT));

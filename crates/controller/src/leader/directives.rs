@@ -114,13 +114,16 @@ impl Leader {
     }
 
     fn create_directive(&self) -> (Directive, BlobStore) {
-        let proposal = self.rollouts.get_proposal(&self.state).filter(|proposal| proposal.has_hosts(&self.state));
+        let proposal = self.rollouts.get_proposal().filter(|proposal| proposal.has_hosts(&self.state));
         let (published, tokens) = (&self.published.state, Blob::encode(&self.state.tokens));
+        let intent = self.published.intent.as_ref();
+        let patches = proposal.iter().flat_map(|proposal| proposal.patches.iter().copied());
         let directive = Directive {
-            patches: proposal.map(|proposal| proposal.patches.clone()).unwrap_or_default(),
+            patches: intent.and_then(|intent| intent.snapshot_patch).into_iter().chain(patches).collect(),
             term: self.options.term,
             manifest: published.manifest.clone(),
             proposal: proposal.map(|proposal| proposal.configuration.clone()),
+            compiled: proposal.and_then(|proposal| proposal.compiled),
             deployed_version: self.state.deployed_version,
             stopped_hosts: self.state.list_stopped_hosts(),
             tokens: Some(tokens.id()),
@@ -128,11 +131,13 @@ impl Leader {
             ..Directive::default()
         };
         let get_blob = |id: BlobId| {
-            published.blobs.get(id).or_else(|| self.state.blobs.get(id)).or_else(|| proposal?.blobs.get(id))
+            let committed = published.blobs.get(id).or_else(|| self.state.blobs.get(id));
+            committed.or_else(|| intent?.blobs.get(id)).or_else(|| proposal?.blobs.get(id))
         };
         let ids = published.get_active().into_iter().chain(&directive.proposal).flat_map(Configuration::list_blobs);
-        let blobs =
-            ids.chain(directive.patches.iter().map(|patch| patch.patch)).filter_map(get_blob).chain([tokens]).collect();
+        let ids = ids.chain(directive.compiled.map(|reference| reference.compiled));
+        let ids = ids.chain(directive.patches.iter().flat_map(|patch| [patch.old, patch.patch]));
+        let blobs = ids.filter_map(get_blob).chain([tokens]).collect();
         (directive, blobs)
     }
 }

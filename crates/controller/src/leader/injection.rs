@@ -5,17 +5,17 @@ use std::time::Duration;
 use metaroute_analysis::PhaseReport;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{Event, Network};
-use metaroute_protocol::{Blob, InjectReport, InjectRequest};
+use metaroute_protocol::{Blob, EventHistory, InjectReport, InjectRequest};
 
 use super::acknowledgments::{check_connections, check_health};
 use super::action_records::plan_record;
-use super::event_validation::{check_model, compile_policies, has_attributes};
+use super::event_validation::{check_declarations, has_attributes};
 use super::writes::WriteAction;
 use super::{Leader, Response};
 use crate::state::{Change, Fingerprint, format_injection_key};
 
-/// A list of event batches that reaches this length is replaced with the events in force.
-const MAX_BATCH_COUNT: usize = 16;
+/// Events wait this long for a rollout that has not seen any arrive, which is enough for a small one to commit.
+const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 /// A batch that has this many events takes no further request.
 const MAX_BATCH_LENGTH: usize = 10_000;
 
@@ -41,14 +41,15 @@ impl Leader {
     ) -> ApiResult<WriteAction> {
         let timeout = request.timeout.to_duration();
         match self.read_record::<u64>(&format_injection_key(&request.request_id))? {
-            None if !self.is_appending && self.is_repeating_rollout() => match elapsed < timeout / 2 {
+            None if self.is_appending => Ok(WriteAction::Wait),
+            None if let Some(request_id) = self.rollouts.find_confirming_rollout() => match elapsed < timeout / 2 {
                 true => Ok(WriteAction::Wait),
                 false => Err(ApiError::busy(format!(
-                    "the events were not stored: they wait for rollout {}, which earlier events have restarted",
-                    self.state.rollouts[0].request_id
+                    "the events were not stored: they wait for the last dry run of rollout {request_id}"
                 ))),
             },
-            None if !self.is_appending => self.extend_batch(batch, request, fingerprint).map(|()| WriteAction::Wait),
+            None if elapsed < MAX_DEFERRAL.min(timeout / 4) && self.can_spare_confirmation() => Ok(WriteAction::Wait),
+            None => self.extend_batch(batch, request, fingerprint).map(|()| WriteAction::Wait),
             Some(epoch) if epoch <= self.state.epoch => {
                 Ok(self.report_injection(request.wait, epoch, elapsed >= timeout))
             }
@@ -56,9 +57,9 @@ impl Leader {
         }
     }
 
-    /// Returns true while the first rollout repeats its steps and can commit. Any event would restart it again.
-    fn is_repeating_rollout(&self) -> bool {
-        if !self.rollouts.is_repeating(&self.state) || self.scheduler.get_running_mismatch().is_some() {
+    /// Returns true while the first rollout can commit, and would need another dry run after any event.
+    fn can_spare_confirmation(&self) -> bool {
+        if !self.rollouts.has_current_dry_run(&self.state) || self.scheduler.get_running_mismatch().is_some() {
             return false;
         }
         let workers = self.list_hosts();
@@ -102,7 +103,7 @@ impl Leader {
             network.apply(event).map_err(|problem| ApiError::bad_input(format!("event `{event}`: {problem}")))?;
         }
         if request.reset || request.events.iter().any(has_attributes) {
-            compile_policies(&self.state)?.iter().try_for_each(|policy| check_model(policy, network))?;
+            check_declarations(&*self.get_intent()?.compile_policy()?, network)?;
         }
         Ok(())
     }
@@ -111,22 +112,20 @@ impl Leader {
         &mut self,
         InjectionBatch { network, has_reset, events, requests, records }: InjectionBatch,
     ) {
-        let Some((network, intent)) = network.zip(self.intent.as_ref()) else { return };
-        let mut event_batches = if has_reset { Vec::new() } else { intent.reference.event_batches.clone() };
-        let blob = if event_batches.len() < MAX_BATCH_COUNT {
-            Blob::encode(&events)
-        } else {
-            event_batches.clear();
-            Blob::encode(&network.list_events_in_force())
-        };
-        event_batches.push(blob.id());
+        let Some(intent) = network.and(self.intent.clone()) else { return };
+        let mut history = if has_reset { EventHistory::default() } else { intent.history.clone() };
+        let patch = self.apply_snapshot(intent.reference.inventory, &mut history);
+        history.push_batch(&events);
+        let event_batches = Vec::from_iter(history.list_blobs().map(Blob::id));
+        let new_blobs = history.list_blobs().skip(usize::from(patch.is_some()));
+        let insertions = Vec::from_iter(new_blobs.filter_map(|blob| self.state.plan_insertion(blob, None)));
         let changes = requests.into_iter().flat_map(|(request_id, fingerprint)| {
             [
                 Change::InjectEvents { request_id, event_batches: event_batches.clone() },
                 Change::RecordRequest(fingerprint),
             ]
         });
-        self.append_changes([Change::InsertBlob(blob)].into_iter().chain(changes).chain(records).collect());
+        self.append_changes(patch.into_iter().chain(insertions).chain(changes).chain(records).collect());
     }
 
     fn report_injection(&self, waits: bool, epoch: u64, has_expired: bool) -> WriteAction {

@@ -11,8 +11,8 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::{Event, EventScript, Network};
 use metaroute_policy::Sources;
 use metaroute_protocol::{
-    Blob, BlobId, BlobStore, Candidates, EncodedJob, NetworkCache, NetworkReference, Placement, ShardId, Topology,
-    Verdict,
+    Blob, BlobId, BlobPatch, BlobStore, Candidates, EncodedJob, EventHistory, NetworkCache, NetworkReference,
+    PatchReference, Placement, ShardId, StateName, Topology, Verdict,
 };
 use quick_cache::sync::Cache;
 
@@ -30,10 +30,18 @@ pub struct Intent {
     pub policy: Arc<Sources>,
     pub(super) epoch: u64,
     pub(super) assertions: String,
+    /// Empty for a new inventory: only its proposal needs [`Self::place_routers`].
     pub(super) placement: Placement,
     /// The hosts and the standbys.
     pub(super) worker_count: usize,
     pub(super) reference: NetworkReference,
+    /// The blobs of `reference`, and the name of its last state.
+    pub(super) history: EventHistory,
+    pub(super) state_name: StateName,
+    /// Gives the snapshot of `history` from one that workers have.
+    pub(super) snapshot_patch: Option<PatchReference>,
+    /// See [`Network::summarize_events`].
+    event_summary: Arc<OnceLock<(Vec<String>, usize)>>,
     /// The committed network, if `network` is to replace it.
     pub(super) base_reference: Option<NetworkReference>,
     base_network: Option<Network>,
@@ -65,7 +73,12 @@ impl Intent {
     pub(crate) fn load(state: &State, networks: &NetworkCache) -> anyhow::Result<Option<Self>> {
         let Some(active) = state.get_active() else { return Ok(None) };
         let policy = Arc::<Sources>::new(state.blobs.decode_shared(active.sources)?);
+        let history = EventHistory::load(&active.network.event_batches, &state.blobs)?;
         Ok(Some(Self {
+            state_name: history.compute_name(),
+            history,
+            snapshot_patch: None,
+            event_summary: Arc::default(),
             network: networks.load_network(&active.network, &state.blobs)?,
             version: active.version,
             policy: policy.clone(),
@@ -82,36 +95,30 @@ impl Intent {
         }))
     }
 
-    /// Builds the intent after a replacement of the inventory. Events in force stay if they still apply. No router moves
-    /// to one of `stopped_shards`.
-    pub(crate) fn replace_inventory(
-        current: Option<&Self>,
-        state: &State,
-        inventory: Blob,
-        stopped_shards: &[ShardId],
-    ) -> ApiResult<Self> {
+    /// Builds the intent after a replacement of the inventory. Events in force stay if they still apply.
+    pub(crate) fn replace_inventory(current: Option<&Self>, state: &State, inventory: Blob) -> ApiResult<Self> {
         let mut network: Network = inventory.decode_shared().map_err(ApiError::internal)?;
         let events = current.map(|current| current.network.list_events_in_force()).unwrap_or_default();
-        let (kept, dropped): (Vec<_>, Vec<_>) =
-            events.into_iter().flat_map(Event::split_assignments).partition(|event| network.apply(event).is_ok());
+        let events = events.into_iter().flat_map(Event::split_assignments);
+        let dropped = Vec::from_iter(events.filter(|event| network.apply(event).is_err()));
         let warning = dropped.first().map(|first| {
             format!("{} events in force do not apply to the new inventory and end, such as `{first}`", dropped.len())
         });
         let mut blobs = current.map(|current| current.blobs.clone()).unwrap_or_default();
-        let event_batches = vec![blobs.insert(Blob::encode(&kept))];
-        let (placement, workers) = (current.map(|current| &current.placement), state.workers.keys().copied());
-        let shards = state.fleet.list_candidate_shards(placement, workers, state.workers.len());
+        let name = current.map(|current| current.state_name).unwrap_or_default();
+        let history = EventHistory::from_network(&network, name.derive(inventory.id()));
+        let event_batches = history.list_blobs().map(|blob| blobs.insert(blob.clone())).collect();
+        let snapshots = current.and_then(|current| current.history.get_snapshot()).zip(history.get_snapshot());
         Ok(Self {
+            snapshot_patch: snapshots.and_then(|(old, new)| blobs.insert_patch(old.id(), new.id())),
+            state_name: history.compute_name(),
+            history,
+            event_summary: Arc::default(),
             version: state.get_committed_version(),
             policy: current.map(|current| current.policy.clone()).unwrap_or_default(),
             epoch: state.epoch,
             assertions: state.assertions.clone(),
-            placement: compute_placement(
-                &network,
-                (&shards, &state.fleet),
-                |id| !stopped_shards.contains(&id),
-                current,
-            ),
+            placement: Placement::default(),
             worker_count: state.workers.len(),
             reference: NetworkReference { inventory: blobs.insert(inventory), event_batches },
             base_reference: current.map(|current| current.reference.clone()),
@@ -123,13 +130,31 @@ impl Intent {
         })
     }
 
+    /// Places the routers of the new inventory that replaces `current`. None moves to one of `stopped_shards`.
+    pub(super) fn place_routers(&self, current: Option<&Self>, state: &State, stopped_shards: &[ShardId]) -> Placement {
+        let (placement, workers) = (current.map(|current| &current.placement), state.workers.keys().copied());
+        let shards = state.fleet.list_candidate_shards(placement, workers, state.workers.len());
+        compute_placement(&self.network, (&shards, &state.fleet), |id| !stopped_shards.contains(&id), current)
+    }
+
     /// Returns true if a verdict on this intent holds in `state`.
     pub(super) fn is_current(&self, state: &State) -> bool {
         (self.version, self.epoch, &self.assertions) == (state.get_committed_version(), state.epoch, &state.assertions)
     }
 
-    pub(super) fn format_events(&self) -> Vec<String> {
-        self.network.list_events_in_force().iter().map(ToString::to_string).collect()
+    /// Offers `patch` to workers, if it gives the snapshot of this intent from `old`.
+    pub(super) fn add_snapshot_patch(&mut self, (old, patch): &(Blob, BlobPatch)) {
+        if self.history.get_snapshot().map(Blob::id) == Some(patch.reference.new) {
+            self.blobs.insert(old.clone());
+            self.blobs.insert(patch.blob.clone());
+            self.snapshot_patch = Some(patch.reference);
+        }
+    }
+
+    /// Returns some of the events in force, their number, and a hash that is empty if there are none.
+    pub(super) fn describe_events(&self) -> (Vec<String>, usize, String) {
+        let (events, count) = self.event_summary.get_or_init(|| self.network.summarize_events()).clone();
+        (events, count, if count == 0 { String::new() } else { self.state_name.to_string() })
     }
 
     pub(super) fn hash_assertions(&self) -> String {
@@ -166,6 +191,7 @@ impl Intent {
         if let Some(base) = &self.base_reference {
             encoded_job.add_patch(base.inventory, self.reference.inventory, &mut blobs);
         }
+        encoded_job.add_events(&self.reference, self.snapshot_patch, &blobs);
         JobPlan {
             slices: job.plan_slices(&self.network, self.worker_count as u32),
             encoded_job,
@@ -232,9 +258,12 @@ impl JobPlan {
             return Err(ApiError::internal("the job is not a dry run"));
         };
         report.warnings.extend(self.intent.warnings.iter().chain(&check.report.warnings).cloned());
+        let (events, event_count, events_hash) = self.intent.describe_events();
         let verdict = Verdict {
             base_version: self.intent.version,
-            events: self.intent.format_events(),
+            events,
+            event_count,
+            events_hash,
             assertions_hash: self.intent.hash_assertions(),
             ..check
         };

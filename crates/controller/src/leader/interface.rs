@@ -13,7 +13,9 @@ use metaroute_protocol::{
 use metaroute_transport::ClusterConfig;
 use serde::{Deserialize, Serialize};
 
-use super::{Intent, JobPlan, MergeTask, MergedOutput, ResolveTask, Resolved, RunningState, Submission};
+use super::{
+    FoldTask, FoldedEvents, Intent, JobPlan, MergeTask, MergedOutput, ResolveTask, Resolved, RunningState, Submission,
+};
 use crate::history::ChangeIndex;
 use crate::state::{Command, Rollout, State};
 
@@ -75,6 +77,8 @@ pub enum Input {
     Resolved(Resolved),
     /// The answer to [`Output::Merge`].
     Merged(MergedOutput),
+    /// The answer to [`Output::Fold`].
+    Folded(FoldedEvents),
     Worker(WorkerId, WorkerMessage),
     /// Optional: the worker's newest connection closed. This saves the silence timeout.
     WorkerDisconnected(WorkerId),
@@ -96,6 +100,8 @@ pub enum Output {
     Resolve(Box<ResolveTask>),
     /// Call [`MergeTask::merge_results`] on another thread.
     Merge(Box<MergeTask>),
+    /// Call [`FoldTask::fold_events`] on another thread.
+    Fold(FoldTask),
     /// May be dropped if the worker is not connected or does not read.
     Worker(WorkerId, ControllerMessage),
     /// Try to prove that this process has ended. On success, pass `WorkerMessage::Stopped` as if the worker sent it.

@@ -10,6 +10,7 @@ mod change_assertions;
 mod convergence;
 mod directives;
 mod event_validation;
+mod folding;
 mod injection;
 mod intent;
 mod interface;
@@ -31,6 +32,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use approvals::derive_request_id;
+pub use folding::{FoldTask, FoldedEvents};
 pub use intent::{Intent, JobPlan};
 pub use interface::*;
 use metaroute_analysis::JobOutput;
@@ -49,6 +51,7 @@ use self::scheduler::{Owner, Scheduler};
 use self::{
     convergence::Monitor,
     directives::Directives,
+    folding::Folding,
     publication::Publication,
     reads::PendingRead,
     registry::{Registry, StatusKind},
@@ -77,6 +80,7 @@ pub struct Leader {
     /// `None` before the first commit.
     intent: Option<Arc<Intent>>,
     published: Publication,
+    folding: Folding,
     networks: Arc<NetworkCache>,
     is_appending: bool,
     /// False while only repeated statuses and messages about jobs have arrived since the last poll.
@@ -115,6 +119,7 @@ impl Leader {
             state: Arc::default(),
             intent: None,
             published: Publication::default(),
+            folding: Folding::default(),
             networks: options.environment.get_network_cache(),
             is_appending: false,
             unconfirmed: Vec::new(),
@@ -170,6 +175,7 @@ impl Leader {
                 let result = self.scheduler.handle_merge(self.now, merged);
                 self.finish_job(result);
             }
+            Input::Folded(folded) => self.folding.result = Some(folded),
             Input::AppendFailed => self.is_appending = false,
             Input::LeadershipConfirmed => self.handle_confirmation(),
             Input::Worker(id, message) => self.handle_worker_message(id, message),
@@ -240,8 +246,10 @@ impl Leader {
             return;
         }
         if self.intent.as_ref().is_none_or(|intent| !intent.is_current(&state)) {
-            let intent = Intent::load(&state, &self.networks).expect("a leader validated every committed blob");
+            let mut intent = Intent::load(&state, &self.networks).expect("a leader validated every committed blob");
+            intent.iter_mut().zip(&self.folding.patch).for_each(|(intent, patch)| intent.add_snapshot_patch(patch));
             self.intent = intent.map(Arc::new);
+            self.start_folding();
         }
         self.replacements.handle_state(self.now, &self.state, &state);
         if state.fleet.position != self.roster.position || self.state.revision == 0 {
@@ -360,13 +368,14 @@ impl Leader {
                 }
                 Action::CancelDryRun { request_id } => self.scheduler.cancel_job(self.now, &Owner::Rollout(request_id)),
                 Action::Append(changes) => self.append_changes(changes),
+                Action::Repeat => self.advance_rollouts(),
             }
         }
     }
 
     fn dispatch_slices(&mut self, is_tick: bool) {
         self.scheduler.set_responsive(self.registry.list_responsive());
-        if let Some(intent) = self.intent.as_ref().filter(|_| is_tick) {
+        if let Some(intent) = self.published.intent.as_ref().filter(|_| is_tick) {
             self.scheduler.start_background_jobs(self.now, intent, !self.state.rollouts.is_empty());
         }
         self.outputs.extend(self.scheduler.poll_outputs(self.now));

@@ -1,7 +1,8 @@
 //! Paces events to the speed of the running network.
 //!
 //! Workers converge only while they all have one epoch. So the log may run ahead of them: the leader *publishes* the
-//! events that have arrived meanwhile as one step, once the workers have converged on the previous one.
+//! events that have arrived meanwhile as one step, once the workers have converged on the previous one. A pause after each step
+//! leaves most of their time to verdicts and prepares.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +10,13 @@ use std::time::Duration;
 use metaroute_protocol::{Configuration, ShardId, TableStatus};
 
 use super::acknowledgments::collect_acknowledgments;
-use super::{Intent, Leader};
+use super::writes::PendingWrite;
+use super::{Intent, Leader, Write};
 use crate::state::State;
+
+/// The pause after a convergence is this many times its duration, up to the maximum.
+const PAUSE_FACTOR: u32 = 4;
+const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// The state whose manifest workers are given. It lags the log only by events.
 #[derive(Clone, Default)]
@@ -33,6 +39,15 @@ impl Leader {
         }
     }
 
+    /// A client that waits for the events after `epoch` ends the pause, unless a prepare needs it.
+    fn is_publication_paused(&self, epoch: u64) -> bool {
+        let is_waiting = |pending: &PendingWrite| matches!(&pending.write, Write::Inject(request) if request.wait);
+        let is_awaited = self.writes.iter().any(is_waiting) || self.reads.values().any(|read| read.min_epoch > epoch);
+        let (end_time, duration) = self.monitor.get_last_convergence();
+        self.now < end_time + MAX_PAUSE.min(PAUSE_FACTOR * duration)
+            && (!is_awaited || self.rollouts.get_proposal().is_some())
+    }
+
     /// Publishes the pending events once nothing needs the current epoch. Call it after answering clients.
     pub(super) fn publish_events(&mut self) {
         let Some(published) = self.published.state.get_active().filter(|active| active.epoch != self.state.epoch)
@@ -52,7 +67,10 @@ impl Leader {
             self.state.deployed_version < published.version
                 && collect_acknowledgments(&self.list_hosts(), published, |status| status.active.as_ref()).is_ok()
         };
-        if !self.list_serving().into_iter().all(is_finished) || is_deploying() {
+        if self.is_publication_paused(published.epoch)
+            || !self.list_serving().into_iter().all(is_finished)
+            || is_deploying()
+        {
             return;
         }
         let has_reads = self.reads.values().any(|read| read.min_epoch <= published.epoch);

@@ -126,7 +126,7 @@ impl Leader {
     pub(super) fn plan_hosts(&self) -> Vec<Change> {
         let hosts = &self.state.fleet.hosts;
         let committed = self.intent.iter().flat_map(|intent| intent.placement.members.keys());
-        let proposed = self.rollouts.get_proposal(&self.state).into_iter().flat_map(|proposal| &proposal.shards);
+        let proposed = self.rollouts.get_proposal().into_iter().flat_map(|proposal| &proposal.shards);
         let shards = BTreeSet::from_iter(committed.chain(proposed).copied());
         let unhosted = Vec::from_iter(shards.iter().copied().filter(|shard| !hosts.contains_key(shard)));
         let set_host = |shard, worker| Change::SetHost { shard, host: Some(Host::new(worker)) };

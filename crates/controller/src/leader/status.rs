@@ -78,6 +78,8 @@ impl Leader {
         let has_no_routes = connectivity.members.is_empty()
             && self.list_hosts().iter().all(|host| host.state != NodeState::Unreachable);
         let totals = self.monitor.totals.clone().or_else(|| has_no_routes.then(Totals::default));
+        let (events, event_count, events_hash) =
+            self.intent.as_ref().map(|intent| intent.describe_events()).unwrap_or_default();
         Status {
             assertions_hash: self.intent.as_ref().map(|intent| intent.hash_assertions()).unwrap_or_default(),
             deployed_version: self.state.deployed_version,
@@ -97,7 +99,9 @@ impl Leader {
             nodes: nodes.into_values().collect(),
             evicted_workers: self.state.evicted_workers.iter().copied().map(NodeId::from).collect(),
             fleet: Some(self.describe_fleet()),
-            events: self.intent.as_ref().map(|intent| intent.format_events()).unwrap_or_default(),
+            events,
+            event_count,
+            events_hash,
             rollouts: self.state.rollouts.iter().map(|rollout| self.describe_rollout(rollout)).collect(),
         }
     }

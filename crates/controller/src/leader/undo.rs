@@ -26,7 +26,7 @@ impl Intent {
             && inventories.iter().any(|inventory| inventory.id() != self.reference.inventory)
         {
             for inventory in inventories {
-                intent = Self::replace_inventory(Some(&intent), history.state, inventory, &[])?;
+                intent = Self::replace_inventory(Some(&intent), history.state, inventory)?;
             }
         }
         intent.policy = read_policy(base)?;

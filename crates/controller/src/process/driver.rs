@@ -208,6 +208,7 @@ impl Driver {
                 self.tasks.spawn_blocking(move || cancellation.run(|| task.resolve_edit(&controller)).ok());
             }
             Output::Merge(task) => _ = self.tasks.spawn_blocking(move || Some(task.merge_results())),
+            Output::Fold(task) => _ = self.tasks.spawn_blocking(move || Some(task.fold_events())),
             Output::ProbeProcess { id, boot_id } => {
                 let input = Input::Worker(id, WorkerMessage::Stopped { boot_id });
                 self.tasks.spawn_blocking(move || controller.has_worker_ended(id, boot_id).then_some(input));

@@ -220,7 +220,7 @@ impl ControlPlane for Service {
 
     async fn validate_events(&self, script: EventScript) -> ApiResult<()> {
         let snapshot = self.0.fetch_snapshot().await?;
-        run_computation(move || snapshot.intent.validate_events(&snapshot.state, &script)).await
+        run_computation(move || snapshot.intent.validate_events(&script)).await
     }
 
     async fn inject_events(&self, caller: Caller, request: InjectRequest) -> ApiResult<InjectReport> {

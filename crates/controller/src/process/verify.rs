@@ -140,7 +140,7 @@ fn plan_verdict(snapshot: &Snapshot, author: String, request: VerifyRequest) -> 
         }
         let mut intent = snapshot.intent.clone();
         if let Some(inventory) = inventory {
-            intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory, &[])?.into();
+            intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory)?.into();
         }
         let assertions = intent.parse_change_assertions(assertions.as_deref(), &check, &events)?;
         Ok(Step { verdict: check, plan: Some(intent.plan_dry_run(policy, events, assertions, &overrides, sweep)) })

@@ -30,12 +30,6 @@ pub fn format_version_key(version: u64) -> String {
     format!("version/{version:020}")
 }
 
-/// The archive key of the shards whose workers were stopped when a new inventory was placed and `version` was reserved for it, in
-/// JSON. There is no record if none was.
-pub fn format_stopped_workers_key(version: u64) -> String {
-    format!("stopped-workers/{version:020}")
-}
-
 /// The archive key of a finished rollout, whose value is a `Verdict` in JSON.
 pub fn format_rollout_key(request_id: &str) -> String {
     format!("rollout/{request_id}")

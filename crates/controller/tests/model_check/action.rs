@@ -229,6 +229,9 @@ impl Cluster {
             return;
         }
         for job in std::mem::take(&mut self.get_machine(id).jobs) {
+            if !job.network.event_batches.is_empty() {
+                self.history.policies_judged_with_event.insert(job.job.source_ids[0]);
+            }
             let result = Ok(run_job(&job, || self.fetch_blobs(job.list_blobs())));
             self.send_input(Input::Worker(id, WorkerMessage::JobResult { id: job.id, result }));
         }

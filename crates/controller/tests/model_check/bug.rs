@@ -11,7 +11,7 @@ use crate::worker::Report;
 pub(crate) enum Bug {
     CommitWithoutLastAcknowledgment,
     DeployWithoutLastAcknowledgment,
-    IgnoreAcknowledgedEpoch,
+    IgnoreProposalId,
     IgnoreMissingPeers,
     TreatSilenceAsStopped,
     IgnoreRevision,
@@ -26,7 +26,11 @@ impl Bug {
         match self {
             Self::CommitWithoutLastAcknowledgment if is_last => summary.prepared = target.prepared,
             Self::DeployWithoutLastAcknowledgment if is_last => summary.active = target.active,
-            Self::IgnoreAcknowledgedEpoch => summary.prepared = summary.prepared.and(target.prepared),
+            Self::IgnoreProposalId => {
+                let has_same_number =
+                    summary.prepared.map(|table| table.version) == target.prepared.map(|table| table.version);
+                summary.prepared = if has_same_number { target.prepared } else { summary.prepared };
+            }
             Self::IgnoreMissingPeers if cluster.partitioned_worker.is_some() => {
                 report.component = WORKER_IDS.map(WorkerId::to_shard).into()
             }

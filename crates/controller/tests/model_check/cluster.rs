@@ -182,6 +182,7 @@ impl Cluster {
                 Output::ConfirmLeadership => inputs.push(Input::LeadershipConfirmed),
                 Output::Resolve(task) => inputs.push(task.resolve_edit(&ThreadEnvironment)),
                 Output::Merge(task) => inputs.push(task.merge_results()),
+                Output::Fold(task) => inputs.push(task.fold_events()),
                 Output::Worker(id, message) => self.handle_message(id, message),
                 Output::Response(id, result) => self.handle_response(id, *result),
                 Output::ProbeProcess { .. } | Output::Progress(..) => {}
@@ -220,9 +221,9 @@ impl Cluster {
     }
 
     fn converge_table(&mut self, configuration: &Configuration) -> Table {
-        self.history.record_configuration(configuration);
         let digest = compute_digest(configuration, || self.fetch_blobs(configuration.list_blobs()));
-        Table { version: configuration.version, epoch: configuration.epoch, digest }
+        let &Configuration { version, epoch, sources, .. } = configuration;
+        Table { version, epoch, digest, sources, configuration_id: configuration.compute_id() }
     }
 
     /// Fetches blobs from a copy of the leader. Each fits in one chunk.

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use metaroute_controller::history::StoredVersion;
 use metaroute_controller::state::{Change, Command, State, format_injection_key};
 use metaroute_policy::Sources;
-use metaroute_protocol::{BlobId, Configuration, Verdict, VerdictState};
+use metaroute_protocol::{BlobId, Verdict, VerdictState};
 
 use crate::cluster::Cluster;
 use crate::worker::{Report, Summary, Table};
@@ -24,7 +24,7 @@ pub(crate) enum Invariant {
     EditsAreKept,
     /// No host confirms a version older than the deployed one.
     DeployedVersionIsActive,
-    /// A version number names one source, and committed numbers increase.
+    /// A reserved version number names one source, and committed numbers increase.
     VersionIsUnique,
     /// A request commits at most once, a refused one never does, and a verdict agrees with the log.
     VerdictIsFinal,
@@ -38,6 +38,8 @@ pub(crate) enum Invariant {
 pub(crate) struct History {
     pub(crate) violations: BTreeSet<Invariant>,
     sources: BTreeMap<u64, BlobId>,
+    /// The policies that have finished a dry run with the event in force.
+    pub(crate) policies_judged_with_event: BTreeSet<BlobId>,
     /// By request ID: the committed version, or `None` after a refusal.
     decisions: BTreeMap<String, Option<u64>>,
 }
@@ -47,9 +49,9 @@ impl History {
         self.violations.extend((!holds).then_some(invariant));
     }
 
-    pub(crate) fn record_configuration(&mut self, configuration: &Configuration) {
-        let sources = *self.sources.entry(configuration.version).or_insert(configuration.sources);
-        self.require_invariant(Invariant::VersionIsUnique, sources == configuration.sources);
+    fn record_reservation(&mut self, version: u64, sources: BlobId) {
+        let first_sources = *self.sources.entry(version).or_insert(sources);
+        self.require_invariant(Invariant::VersionIsUnique, first_sources == sources);
     }
 
     pub(crate) fn record_verdict(&mut self, verdict: &Verdict, state: &State) {
@@ -83,8 +85,8 @@ impl Cluster {
                 })
                 .collect();
             let is_acknowledged = reports.values().all(|report| {
-                matches!(report, Some(Report { summary: Summary { prepared: Some(Table { version, epoch, .. }), .. }, .. })
-                    if (*version, *epoch) == (configuration.version, configuration.epoch))
+                matches!(report, Some(Report { summary: Summary { prepared: Some(Table { version, sources, .. }), .. }, .. })
+                    if (*version, *sources) == (configuration.version, configuration.sources))
             });
             let is_connected =
                 reports.values().flatten().all(|report| reports.keys().all(|shard| report.component.contains(shard)));
@@ -95,6 +97,10 @@ impl Cluster {
 
     /// Checks the entry that turned `previous` into the current state.
     pub(crate) fn check_entry(&mut self, previous: &State) {
+        let reserved =
+            self.state.rollouts.iter().filter_map(|rollout| rollout.version.zip(rollout.get_reserved_sources()));
+        let committed = self.state.get_active().map(|active| (active.version, active.sources));
+        reserved.chain(committed).for_each(|(version, sources)| self.history.record_reservation(version, sources));
         let (mut base_version, version) = (previous.get_committed_version(), self.state.get_committed_version());
         if version == base_version {
             return;
@@ -103,15 +109,17 @@ impl Cluster {
         let keeps_network = previous.get_active().is_none_or(|old| {
             (old.epoch, &old.network, old.placement) == (active.epoch, &active.network, active.placement)
         });
+        let has_event = self.archive.contains_key(&format_injection_key("event"));
+        let is_judged = !has_event || self.history.policies_judged_with_event.contains(&active.sources);
         for (rollout, record) in
             self.state.rollouts.iter().filter_map(|rollout| Some((rollout, rollout.record.as_ref()?)))
         {
             let StoredVersion { version, verdict, .. } = serde_json::from_slice(record).unwrap();
             let is_verified = verdict.base_version == base_version
                 && rollout.expected_version.is_none_or(|expected| expected == base_version)
-                && verdict.events.is_empty() != self.archive.contains_key(&format_injection_key("event"));
+                && verdict.events.is_empty() != has_event;
             let is_first_decision = self.history.decisions.insert(rollout.request_id.clone(), Some(version)).is_none();
-            self.history.require_invariant(Invariant::CommitIsCurrent, keeps_network && is_verified);
+            self.history.require_invariant(Invariant::CommitIsCurrent, keeps_network && is_verified && is_judged);
             self.history.require_invariant(Invariant::VersionIsUnique, version > base_version);
             self.history.require_invariant(Invariant::VerdictIsFinal, is_first_decision);
             base_version = version;

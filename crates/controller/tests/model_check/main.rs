@@ -217,7 +217,7 @@ fn planted_bugs_are_detected() {
     let cases: [(Bug, &[Fault], Invariant); _] = [
         (Bug::CommitWithoutLastAcknowledgment, &[], Invariant::CommitIsAcknowledged),
         (Bug::DeployWithoutLastAcknowledgment, &[], Invariant::DeployedVersionIsActive),
-        (Bug::IgnoreAcknowledgedEpoch, &[Fault::StartClient(Client::Inject)], Invariant::CommitIsAcknowledged),
+        (Bug::IgnoreProposalId, &[Fault::PassDeadline, SECOND_ROLLOUT], Invariant::CommitIsAcknowledged),
         (Bug::IgnoreMissingPeers, &[Fault::Partition(WorkerId(2))], Invariant::CommitHasNoPartition),
         (Bug::TreatSilenceAsStopped, &[Fault::Disconnect(WorkerId(2))], Invariant::StoppedWorkerIsNotServing),
         (Bug::IgnoreRevision, &[Fault::FailAppend], Invariant::VerdictIsFinal),

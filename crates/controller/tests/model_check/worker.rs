@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use metaroute_protocol::{
-    Assignment, Convergence, Incarnation, Lease, LogPosition, ShardId, TableStatus, Totals, ViewId, WorkerId,
+    Assignment, BlobId, Convergence, Incarnation, Lease, LogPosition, ShardId, TableStatus, Totals, ViewId, WorkerId,
     WorkerStatus,
 };
 
@@ -15,6 +15,8 @@ pub(crate) struct Table {
     pub(crate) version: u64,
     pub(crate) epoch: u64,
     pub(crate) digest: u64,
+    pub(crate) sources: BlobId,
+    pub(crate) configuration_id: BlobId,
 }
 
 /// The parts of a directive that a rollout depends on.
@@ -89,11 +91,12 @@ impl Report {
             has_quorum: is_serving,
             active: active.map(|table| self.to_table_status(shard, table)),
             prepared: prepared.map(|table| self.to_table_status(shard, table)),
+            proposal_id: prepared.map(|table| table.configuration_id),
             ..WorkerStatus::default()
         }
     }
 
-    fn to_table_status(&self, shard: ShardId, Table { version, epoch, digest }: Table) -> TableStatus {
+    fn to_table_status(&self, shard: ShardId, Table { version, epoch, digest, .. }: Table) -> TableStatus {
         let neighbors = WORKER_IDS.map(WorkerId::to_shard).into_iter().filter(|&peer| peer != shard);
         let (peers, missing_peers) = neighbors.partition(|peer| self.component.contains(peer));
         let view = ViewId { counter: self.component.iter().map(|id| 1 << id.0).sum(), ..ViewId::default() };

@@ -22,8 +22,10 @@ pub struct AuditReport {
     pub phase: PhaseReport,
     /// The audited state has every injection whose report has this epoch or a lower one.
     pub epoch: u64,
-    /// The injected events in force in the audited state.
+    /// The injected events in force in the audited state: all of links and routers, and the first 100 announcements and withdrawals.
     pub events: Vec<String>,
+    /// The number of all events in force.
+    pub event_count: usize,
     /// Whether the answering node is in contact with a quorum of controllers.
     pub has_quorum: bool,
     /// False if the answering worker has heard from no quorum since it started or was paused, so a rollout may have skipped it.

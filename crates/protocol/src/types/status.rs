@@ -48,8 +48,13 @@ pub struct Status {
     /// Null in the answer of a worker.
     #[serde(default)]
     pub fleet: Option<FleetStatus>,
-    /// The injected events in force.
+    /// The injected events in force: all of links and routers, and the first 100 announcements and withdrawals.
     pub events: Vec<String>,
+    /// The number of all events in force.
+    pub event_count: usize,
+    /// Identifies the events in force. Empty if there are none, and in the status of a worker.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub events_hash: String,
     /// Identifies the stored assertions, as in a verdict. Empty in the answer of a worker.
     #[serde(default)]
     pub assertions_hash: String,

@@ -152,7 +152,8 @@ fn summarize_effect(report: &DryRunReport) -> Vec<String> {
 }
 
 fn summarize_context(verdict: &Verdict) -> Vec<String> {
-    let events = summarize_names(&verdict.events).map(|events| format!("Events in force: {events}"));
+    let events = crate::summarize_first_names(&verdict.events, verdict.event_count)
+        .map(|events| format!("Events in force: {events}"));
     let id = verdict.request_id.as_ref();
     let is_deployable = verdict.edit_hash.is_some() && verdict.state == VerdictState::Passed;
     let command = id.filter(|_| is_deployable).map(|id| format!("To deploy exactly this edit: rollout --verdict {id}"));

@@ -37,9 +37,9 @@ fn a_worker_that_is_marked_as_stopped_while_an_inventory_waits_for_it_gets_no_ro
 }
 
 #[test]
-fn a_new_leader_keeps_the_placement_of_a_reserved_version_after_a_stopped_worker_returns() {
+fn a_new_leader_commits_only_its_own_placement_of_a_reserved_version() {
     let mut cluster = Cluster::deploy_first_version(0, &compile_policy(POLICY), &create_ring(12), 3);
-    let expected_count = count_routers(&cluster, WorkerId(3));
+    let old_count = count_routers(&cluster, WorkerId(3));
     cluster.kill_worker(WorkerId(3));
     // The cut keeps the rollout in its prepare.
     cluster.partition_nodes(&[1], &[2]);
@@ -49,10 +49,17 @@ fn a_new_leader_keeps_the_placement_of_a_reserved_version_after_a_stopped_worker
     let proposal = cluster.get_disk(WorkerId(1)).snapshot.state.proposal.clone().unwrap();
     cluster.start_worker(WorkerId(3));
     cluster.run_seconds(8);
+    assert_eq!(cluster.get_disk(WorkerId(1)).snapshot.state.proposal.as_ref(), Some(&proposal));
     cluster.depose_leader(Default::default());
     cluster.elect_leader();
     cluster.cuts.clear();
     cluster.check_convergence();
     assert_eq!(cluster.leader.history.verdicts[1].1.state, VerdictState::Deployed);
-    assert_eq!((count_routers(&cluster, WorkerId(3)), cluster.leader.get_active()), (expected_count, &proposal));
+    let active = cluster.leader.get_active();
+    assert_eq!((active.version, active.epoch), (proposal.version, proposal.epoch));
+    assert!(
+        count_routers(&cluster, WorkerId(3)) > old_count,
+        "worker 3 was running when the new leader placed routers"
+    );
+    assert!(cluster.proposal_ids.values().any(|&id| id == active.compute_id()), "the placement was never prepared");
 }

@@ -59,9 +59,7 @@ impl JobQueue {
     pub(super) fn push_job(&mut self, controller: ControllerId, request: JobRequest) -> bool {
         let patched = request.job.patches.iter().map(|patch| patch.old);
         self.recent_blobs.insert(request.priority, request.list_blobs().chain(patched).collect());
-        self.compiled_policies.retain(|reference| !request.job.compiled.contains(reference));
-        self.compiled_policies.extend(&request.job.compiled);
-        self.compiled_policies.drain(..self.compiled_policies.len().saturating_sub(RETAINED_VERSION_COUNT));
+        request.job.compiled.iter().for_each(|&reference| self.retain_compiled_policy(reference));
         let job = QueuedJob { controller, request, state: JobState::Queued, start_time: Duration::ZERO };
         if self.jobs.iter().any(|other| other.get_task_id() == job.get_task_id()) {
             return true;
@@ -69,6 +67,12 @@ impl JobQueue {
         let job_count = self.jobs.iter().filter(|other| other.request.priority == job.request.priority).count();
         self.jobs.extend((job_count < MAX_JOB_COUNT).then_some(job));
         job_count < MAX_JOB_COUNT
+    }
+
+    pub(super) fn retain_compiled_policy(&mut self, reference: CompiledReference) {
+        self.compiled_policies.retain(|&other| other != reference);
+        self.compiled_policies.push(reference);
+        self.compiled_policies.drain(..self.compiled_policies.len().saturating_sub(RETAINED_VERSION_COUNT));
     }
 
     /// Removes the queued jobs that match, and returns the running ones that do.

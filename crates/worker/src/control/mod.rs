@@ -27,8 +27,8 @@ use self::{
 };
 use crate::{RoutingInput, RoutingOutput, RoutingStatus, TableSet};
 use metaroute_protocol::{
-    Assignment, ControllerId, ControllerMessage, Directive, HeldJobs, JobError, JobId, LogPosition, Relay,
-    SILENCE_TIMEOUT, STATUS_INTERVAL, ShardId, WorkerId, WorkerMessage, WorkerStatus,
+    Assignment, Configuration, ControllerId, ControllerMessage, Directive, HeldJobs, JobError, JobId, LogPosition,
+    Relay, SILENCE_TIMEOUT, STATUS_INTERVAL, ShardId, WorkerId, WorkerMessage, WorkerStatus,
 };
 
 /// The sender of the newest directive.
@@ -296,6 +296,8 @@ impl Worker {
             self.replica.handle_manifest(self.now, manifest);
         }
         self.replica.set_proposal(directive.proposal);
+        self.transfers.compiled = directive.compiled;
+        directive.compiled.into_iter().for_each(|reference| self.jobs.retain_compiled_policy(reference));
         self.requested_rebuild_id = directive.rebuild_id.or(self.requested_rebuild_id);
         self.replica.must_store_confirmed = directive.must_store_confirmed;
         self.peers.stopped_hosts = directive.stopped_hosts;
@@ -351,7 +353,12 @@ impl Worker {
         }
         let stored = shard.and(Some(&self.replica.stored));
         let active = stored.and_then(DurableState::get_active);
-        let prepared = stored.and_then(|stored| stored.proposal.as_ref());
+        // Waiting for the compiled policy is much faster than compiling the sources.
+        let awaited = self.transfers.compiled.filter(|reference| !self.replica.blobs.contains(reference.compiled));
+        let prepared = stored.and_then(|stored| stored.proposal.as_ref()).filter(|&proposal| {
+            awaited.is_none_or(|reference| reference.sources != proposal.sources)
+                || self.tables.prepared.as_ref() == Some(proposal)
+        });
         let must_rebuild = self.applied_rebuild_id != self.requested_rebuild_id;
         self.applied_rebuild_id = self.requested_rebuild_id;
         if must_rebuild || (active, prepared) != (self.tables.active.as_ref(), self.tables.prepared.as_ref()) {
@@ -412,6 +419,7 @@ impl Worker {
             term: self.replica.desired.term,
             active: active.filter(|_| has_tables),
             prepared: prepared.filter(|_| has_tables),
+            proposal_id: self.tables.prepared.as_ref().map(Configuration::compute_id),
             error: self.replica.get_error().or(error),
             ..self.status
         };

@@ -7,8 +7,12 @@ use super::fetch::{Fetcher, Source};
 use super::session::Payload;
 use crate::{Output, PeerMessage, Worker};
 use metaroute_protocol::{
-    BlobId, Chunk, ChunkRequest, LogPosition, MAX_DIRECT_LENGTH, PatchReference, Relay, WorkerId, WorkerMessage,
+    BlobId, Chunk, ChunkRequest, CompiledReference, LogPosition, MAX_DIRECT_LENGTH, PatchReference, Relay, WorkerId,
+    WorkerMessage,
 };
+
+/// The sources, the compiled policy and the inventory that a proposal patches, and two snapshots of events.
+const MAX_REPLACED_COUNT: usize = 5;
 
 #[derive(Debug, Default)]
 pub(super) struct Transfers {
@@ -16,7 +20,8 @@ pub(super) struct Transfers {
     /// From the newest directive.
     pub(super) relays: Vec<Relay>,
     pub(super) patches: Vec<PatchReference>,
-    /// The blobs that the last proposal patched. A job that was planned before its commit may still name them.
+    pub(super) compiled: Option<CompiledReference>,
+    /// The blobs that the last directives patched, the newest last. A job that was planned earlier may still name them.
     replaced_blobs: Vec<BlobId>,
     /// The current patches that gave another blob than they should.
     failed_patches: Vec<PatchReference>,
@@ -72,12 +77,14 @@ impl Worker {
         // Fetching only for higher identifiers prevents a cycle of requests.
         let relayed = self.transfers.uploads.keys().filter(|(peer, _)| peer.id > self.options.id);
         let mut required: Vec<_> = (self.replica.desired.list_blobs().chain(self.jobs.list_required_blobs()))
+            .chain(self.transfers.compiled.map(|reference| reference.compiled))
             .chain(relayed.map(|&(_, blob)| blob))
             .collect();
         let patched = self.apply_patches(&mut required);
-        if !self.transfers.patches.is_empty() {
-            self.transfers.replaced_blobs = self.transfers.patches.iter().map(|patch| patch.old).collect();
-        }
+        let Transfers { patches, replaced_blobs, .. } = &mut self.transfers;
+        replaced_blobs.retain(|&blob| patches.iter().all(|patch| patch.old != blob));
+        replaced_blobs.extend(patches.iter().map(|patch| patch.old));
+        replaced_blobs.drain(..replaced_blobs.len().saturating_sub(MAX_REPLACED_COUNT));
         let retained = self.replica.list_blobs().chain(self.jobs.list_recent_blobs()).chain(required.iter().copied());
         let retained: Vec<_> = retained.chain(self.transfers.replaced_blobs.iter().copied()).collect();
         self.replica.blobs.retain_blobs(retained);
@@ -100,6 +107,8 @@ impl Worker {
     fn apply_patches(&mut self, required: &mut Vec<BlobId>) -> Vec<BlobId> {
         let (Transfers { patches, failed_patches, .. }, blobs) = (&mut self.transfers, &mut self.replica.blobs);
         let (patches, mut awaited) = (Vec::from_iter(patches.iter().chain(self.jobs.list_patches())), Vec::new());
+        let active = self.replica.desired.get_active();
+        let is_committed = |blob| active.is_some_and(|active| active.list_blobs().any(|id| id == blob));
         failed_patches.retain(|failed| patches.contains(&failed));
         for &patch in &patches {
             if blobs.contains(patch.new) || !required.contains(&patch.new) || failed_patches.contains(patch) {
@@ -107,8 +116,8 @@ impl Worker {
             }
             if blobs.contains(patch.old) && blobs.contains(patch.patch) {
                 failed_patches.extend(blobs.apply_patch(*patch).is_none().then_some(patch));
-            } else if blobs.contains(patch.old) || !awaited.contains(&patch.old) {
-                // The condition keeps a patch and its inverse from waiting for each other.
+            } else if blobs.contains(patch.old) || !(awaited.contains(&patch.old) || is_committed(patch.new)) {
+                // The condition keeps a patch and its inverse from waiting for each other. Peers have only committed blobs.
                 required.extend([patch.old, patch.patch]);
                 awaited.push(patch.new);
             }

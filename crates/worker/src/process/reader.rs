@@ -89,7 +89,7 @@ impl Reader {
             status.policy_name =
                 compile(&blobs.decode_shared(active.sources)?).map_err(|error| anyhow!("{error}"))?.name;
             status.router_count = network.router_count();
-            status.events = network.list_events_in_force().iter().map(ToString::to_string).collect();
+            (status.events, status.event_count) = network.summarize_events();
         }
         Ok(Status { nodes: nodes.into_values().collect(), ..status })
     }

@@ -7,15 +7,16 @@ use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
 use metaroute_policy::catch_panic;
-use metaroute_protocol::{Blob, Configuration, ShardId, Verdict, VerdictState, WorkerId};
+use metaroute_protocol::{Blob, BlobId, Configuration, Verdict, VerdictState};
 
+use super::confirmation::Confirmation;
 use super::resolve_task::ResolveOutput;
 use super::{Action, Context, Proposal, ResolveTask, Resolved};
-use crate::history::{HistoryReader, decode_blob};
+use crate::history::decode_blob;
 use crate::leader::acknowledgments::WaitReason;
 use crate::leader::{Intent, JobPlan};
 use crate::resolution::{MergedEdit, Resolution};
-use crate::state::{Change, Rollout, State, encode_json, format_bad_input_key, format_stopped_workers_key};
+use crate::state::{Change, Rollout, State, encode_json, format_bad_input_key};
 
 /// How long after its deadline the refusal of a rollout waits for its proof. The client waits longer.
 const PROOF_GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -26,6 +27,13 @@ pub(super) enum Parent {
     Version(u64),
     /// The result of an earlier rollout of the chain.
     Queued(Blob),
+}
+
+/// The committed inventory and placement, and the number of workers. A dry run and a proposal hold until one changes.
+type Basis = (Option<[BlobId; 2]>, usize);
+
+fn get_basis(state: &State) -> Basis {
+    (state.get_active().map(|active| [active.network.inventory, active.placement]), state.workers.len())
 }
 
 /// What this leader has done for a rollout. None of it is replicated.
@@ -47,7 +55,12 @@ pub(super) struct Attempt {
     proved_merge: Weak<MergedEdit>,
     pub(super) resolution: Option<Arc<Resolution>>,
     pub(super) plan: Option<JobPlan>,
+    /// When `plan` was made.
+    basis: Basis,
     pub(super) verdict: Option<ApiResult<Verdict>>,
+    pub(super) confirmation: Option<Confirmation>,
+    /// Set after a segment with this rollout has failed its confirmation, to find the cause.
+    pub(super) starts_segment: bool,
     /// Only the last rollout of a batch has one.
     pub(super) proposal: Option<Proposal>,
     /// Whether a change of the state has invalidated a dry run.
@@ -55,8 +68,6 @@ pub(super) struct Attempt {
     pub(super) wait_reason: WaitReason,
     /// What a batch last waited for while this rollout was queued, unless a version has been deployed since.
     pub(super) batch_wait_message: Option<String>,
-    /// The shards to which the inventory of `plan` assigns no new routers.
-    pub(super) stopped_workers: Vec<ShardId>,
 }
 
 impl Attempt {
@@ -148,67 +159,80 @@ impl Attempt {
         Some([self.plan_refusal(rollout, context.state.get_active(), reason), record])
     }
 
-    /// Starts the dry run of a merge that has passed, unless there is one for the current events and assertions.
+    /// Starts the dry run of a merge that has passed, unless it has a current one.
     pub(super) fn update_dry_run(&mut self, context: &Context, rollout: &Rollout, actions: &mut Vec<Action>) {
-        let Some(resolution) =
-            self.resolution.clone().filter(|resolution| resolution.verdict.state == VerdictState::Passed)
-        else {
-            return;
-        };
-        let has_current_placement = resolution.inventory.is_none()
-            || rollout.version.is_some()
-            || self.stopped_workers == list_stopped_workers(context.state);
-        if (self.has_current_dry_run(context.state) && has_current_placement)
-            || (self.plan.is_none() && self.verdict.is_some())
-        {
+        let is_proved = self.resolution.as_ref().is_some_and(|resolved| resolved.verdict.state == VerdictState::Passed);
+        if !is_proved || self.has_current_dry_run(context.state) || (self.plan.is_none() && self.verdict.is_some()) {
             return;
         }
-        let request_id = rollout.request_id.clone();
-        actions.push(Action::CancelDryRun { request_id: request_id.clone() });
+        let parent = self.parent.clone().unwrap_or(Parent::Version(0));
+        let plan = self.start_dry_run(context, rollout, &parent, actions);
         self.is_repeated |= self.plan.is_some();
-        let plan =
-            catch_panic(|| self.plan_dry_run(context, rollout, &resolution)).unwrap_or_else(|error| Err(error.into()));
-        (self.verdict, self.proposal) = (plan.as_ref().err().cloned().map(Err), None);
-        self.plan = plan.ok();
-        actions.extend(self.plan.clone().map(|plan| Action::StartDryRun {
-            request_id,
-            author: rollout.author.clone(),
-            plan: plan.into(),
-        }));
+        (self.verdict, self.proposal, self.confirmation) = (plan.as_ref().err().cloned().map(Err), None, None);
+        (self.plan, self.basis) = (plan.ok(), get_basis(context.state));
     }
 
+    /// Replaces any running dry run with a comparison of the proved merge and `parent`, with the events in force.
+    pub(super) fn start_dry_run(
+        &self,
+        context: &Context,
+        rollout: &Rollout,
+        parent: &Parent,
+        actions: &mut Vec<Action>,
+    ) -> ApiResult<JobPlan> {
+        let (request_id, author) = (rollout.request_id.clone(), rollout.author.clone());
+        actions.push(Action::CancelDryRun { request_id: request_id.clone() });
+        let plan = catch_panic(|| self.plan_dry_run(context, rollout, parent))??;
+        actions.push(Action::StartDryRun { request_id, author, plan: plan.clone().into() });
+        Ok(plan)
+    }
+
+    /// Later events do not matter here: a [`Confirmation`] judges them.
     pub(super) fn has_current_dry_run(&self, state: &State) -> bool {
-        self.plan
-            .as_ref()
-            .is_some_and(|plan| plan.intent.epoch == state.epoch && plan.intent.assertions == state.assertions)
+        self.basis == get_basis(state)
+            && self.plan.as_ref().is_some_and(|plan| plan.intent.assertions == state.assertions)
     }
 
     pub(super) fn finish_dry_run(&mut self, output: ApiResult<JobOutput>) {
-        if let Self { resolution: Some(resolution), plan: Some(plan), .. } = self {
-            self.verdict = Some(output.and_then(|output| plan.build_verdict(resolution.verdict.clone(), output)));
+        let Self { resolution: Some(resolution), plan: Some(plan), .. } = self else { return };
+        match &mut self.confirmation {
+            Some(confirmation) => confirmation.finish_dry_run(resolution.verdict.clone(), output),
+            None => {
+                self.verdict = Some(output.and_then(|output| plan.build_verdict(resolution.verdict.clone(), output)))
+            }
         }
     }
 
-    fn plan_dry_run(&mut self, context: &Context, rollout: &Rollout, resolution: &Resolution) -> ApiResult<JobPlan> {
-        let intent: Arc<Intent> = match resolution.inventory.clone() {
+    /// The rollout must be verified.
+    pub(super) fn get_first_dry_run(&self) -> (&JobPlan, &Verdict) {
+        let Self { plan: Some(plan), verdict: Some(Ok(verdict)), .. } = self else {
+            unreachable!("a verified rollout has a verdict");
+        };
+        (plan, verdict)
+    }
+
+    pub(super) fn get_resolution(&self) -> &Resolution {
+        self.resolution.as_ref().expect("a dry run follows the proof")
+    }
+
+    pub(super) fn has_inventory(&self) -> bool {
+        self.get_resolution().inventory.is_some()
+    }
+
+    fn plan_dry_run(&self, context: &Context, rollout: &Rollout, parent: &Parent) -> ApiResult<JobPlan> {
+        let intent: Arc<Intent> = match self.get_resolution().inventory.clone() {
             Some(inventory) => {
-                // Workers acknowledge a version and an epoch, so every leader must derive one placement for them.
-                let history = HistoryReader { environment: &*context.options.environment, state: context.state };
-                self.stopped_workers = match rollout.version {
-                    Some(version) => history.read_json(&format_stopped_workers_key(version))?.unwrap_or_default(),
-                    None => list_stopped_workers(context.state),
-                };
-                let current = context.intent.map(AsRef::as_ref);
-                Intent::replace_inventory(current, context.state, inventory, &self.stopped_workers)?.into()
+                Intent::replace_inventory(context.intent.map(AsRef::as_ref), context.state, inventory)?.into()
             }
             None => context.intent.cloned().ok_or_else(|| ApiError::internal("the first rollout has no inventory"))?,
         };
         let mut base = intent.clone();
-        if let Some(Parent::Queued(parent)) = &self.parent {
+        if let Parent::Queued(parent) = parent {
             Arc::make_mut(&mut base).policy = Arc::new(decode_blob(parent)?);
         }
         let policy = Arc::new(decode_blob(self.get_policy())?);
-        let assertions = intent.parse_change_assertions(None, &resolution.verdict, &EventScript::default())?;
+        let assertions =
+            intent.parse_change_assertions(None, &self.get_resolution().verdict, &EventScript::default())?;
         let mut plan = base.plan_dry_run(policy, EventScript::default(), assertions, &rollout.overrides, None);
         // The job is encoded, so the plan need not keep the parent's files.
         plan.intent = intent;
@@ -266,14 +290,4 @@ impl Attempt {
         verdict.report.phases.iter_mut().for_each(|phase| phase.version = verdict.base_version + 1);
         Change::FinishRollout { request_id: rollout.request_id.clone(), verdict: encode_json(&verdict) }
     }
-}
-
-/// Lists the shards whose host is stopped, and the numbers of new shards whose worker would be. The first inventory is spread
-/// over all workers, because no later rollout of a policy moves routers.
-fn list_stopped_workers(state: &State) -> Vec<ShardId> {
-    let workers = state.workers.iter().filter(|(_, record)| record.is_stopped && state.get_active().is_some());
-    let get_shard = |id: WorkerId| {
-        state.fleet.find_shard(id).or(Some(id.to_shard()).filter(|shard| !state.fleet.hosts.contains_key(shard)))
-    };
-    workers.filter_map(|(&id, _)| get_shard(id)).collect()
 }

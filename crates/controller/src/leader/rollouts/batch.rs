@@ -4,19 +4,15 @@ use std::collections::BTreeSet;
 
 use metaroute_analysis::PhaseReport;
 use metaroute_api::ApiError;
-use metaroute_protocol::{Blob, Configuration, Verdict, VerdictState};
+use metaroute_protocol::{Configuration, Verdict, VerdictState, WorkerStatus};
 
 use super::attempt::{Attempt, Parent};
 use super::chain::Chain;
-use super::{Context, Proposal, RolloutQueue};
+use super::{Action, Context, Proposal, RolloutQueue};
 use crate::history::StoredVersion;
-use crate::leader::Intent;
 use crate::leader::acknowledgments::{WaitReason, check_health, collect_acknowledgments};
 use crate::leader::change_assertions::plan_attachments;
-use crate::resolution::Resolution;
-use crate::state::{
-    Change, Reservation, Rollout, decode_json, encode_json, format_stopped_workers_key, format_version_key,
-};
+use crate::state::{Change, Reservation, Rollout, decode_json, encode_json, format_version_key};
 use metaroute_consensus::NO_ATTESTERS;
 
 /// Why a batch does not advance.
@@ -37,18 +33,9 @@ impl From<ApiError> for Interruption {
     }
 }
 
-impl Attempt {
-    fn get_results(&self) -> (&Resolution, &Intent, &Verdict) {
-        let Self { resolution: Some(resolution), plan: Some(plan), verdict: Some(Ok(verdict)), .. } = self else {
-            unreachable!("a verified rollout has a verdict");
-        };
-        (resolution, &plan.intent, verdict)
-    }
-}
-
 impl RolloutQueue {
     /// Returns the changes of the next step, if it needs an entry.
-    pub(super) fn advance_batch(&mut self, context: &Context, chain: &Chain) -> Vec<Change> {
+    pub(super) fn advance_batch(&mut self, context: &Context, chain: &Chain, actions: &mut Vec<Action>) -> Vec<Change> {
         let verified = &chain.verified[..];
         let reserved: Vec<_> = context.state.rollouts.iter().filter(|rollout| rollout.version.is_some()).collect();
         let is_committed = reserved.iter().any(|rollout| rollout.record.is_some());
@@ -64,7 +51,7 @@ impl RolloutQueue {
         } else if reserved.is_empty() || !verified.iter().take(reserved.len()).all(is_reserved) {
             (verified, self.plan_reservation(context, verified))
         } else if verified.len() >= reserved.len() {
-            (&reserved[..], self.plan_commit(context, &reserved))
+            (&reserved[..], self.plan_commit(context, &reserved, actions))
         } else if reserved.iter().any(|rollout| self.get_attempt(rollout).get_failure().is_some()) {
             (verified, self.plan_reservation(context, verified))
         } else {
@@ -114,52 +101,69 @@ impl RolloutQueue {
             Reservation {
                 request_id: rollout.request_id.clone(),
                 sources: attempt.get_policy().id(),
-                policy_name: attempt.get_results().2.policy_name.clone(),
+                policy_name: attempt.get_first_dry_run().1.policy_name.clone(),
             }
         });
-        // Events must fit the prepared policy from now on.
         let insertion =
             context.state.plan_insertion(self.get_attempt(last).get_policy(), context.state.get_committed_policy());
-        let stopped_workers = &self.get_attempt(last).stopped_workers;
-        let record = (!stopped_workers.is_empty()).then(|| Change::ArchiveRecord {
-            key: format_stopped_workers_key(context.state.last_version + batch.len() as u64),
-            value: encode_json(stopped_workers),
-        });
-        Ok(insertion.into_iter().chain(record).chain([Change::ReserveVersions(reservations.collect())]).collect())
+        Ok(insertion.into_iter().chain([Change::ReserveVersions(reservations.collect())]).collect())
     }
 
-    /// Prepares the last version of `batch`, and commits all of them once it is acknowledged.
-    fn plan_commit(&mut self, context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
+    /// Commits all of `batch` once its last version is acknowledged, and it has passed with the events in force.
+    fn plan_commit(
+        &mut self,
+        context: &Context,
+        batch: &[&Rollout],
+        actions: &mut Vec<Action>,
+    ) -> Result<Vec<Change>, Interruption> {
         let last = batch[batch.len() - 1];
-        if self.find_proposal(last).is_none() {
-            self.get_attempt_mut(last).proposal = Some(create_proposal(context, last, self.get_attempt(last)));
-        }
-        let proposal = self.find_proposal(last).expect("the proposal was just created");
+        let proposal = self.find_proposal(last).expect("`update_proposal` has proposed a verified batch");
         let phase = check_prepared_tables(context, proposal, self.get_attempt(last))?;
         // No worker forwards by a version whose number an old disk could use again. The prepare usually ensures that.
-        if !context.options.environment.request_attesters(proposal.reservation_position) {
+        if !context.options.environment.request_attesters(proposal.reservation_position.unwrap_or(context.position)) {
             return Err(WaitReason { message: NO_ATTESTERS.to_owned(), workers: Vec::new() }.into());
         }
         if batch.iter().any(|rollout| context.now >= self.get_attempt(rollout).deadline) {
             let message = "the workers acknowledged the version too late".to_owned();
             return Err(WaitReason { message, workers: Vec::new() }.into());
         }
+        self.is_confirming = true;
+        if !self.confirm_batch(context, batch, actions) {
+            let message = "the dry run with the latest events has not finished".to_owned();
+            return Err(WaitReason { message, workers: Vec::new() }.into());
+        }
+        Ok(self.list_commit_changes(context, batch, &phase))
+    }
 
-        let plan_insertion = |id| {
-            let is_inventory = id == proposal.configuration.network.inventory;
-            let committed = context.state.get_committed_inventory().filter(|_| is_inventory);
-            context.state.plan_insertion(&proposal.blobs.get(id)?, committed)
+    fn list_commit_changes(&self, context: &Context, batch: &[&Rollout], phase: &PhaseReport) -> Vec<Change> {
+        let last = batch[batch.len() - 1];
+        let (attempt, proposal) = (self.get_attempt(last), self.find_proposal(last).expect("the batch is prepared"));
+        let intent = context.intent.filter(|_| !attempt.has_inventory());
+        let intent = intent.unwrap_or(&attempt.get_latest_dry_run().0.intent);
+        let committed = Configuration {
+            epoch: intent.epoch + u64::from(attempt.has_inventory()),
+            network: intent.reference.clone(),
+            ..proposal.configuration.clone()
         };
-        let mut changes = Vec::from_iter(proposal.configuration.list_blobs().filter_map(plan_insertion));
+        let plan_insertion = |id| {
+            let old = match intent.snapshot_patch.filter(|patch| patch.new == id) {
+                Some(patch) => context.state.blobs.get(patch.old),
+                None => context.state.get_committed_inventory().filter(|_| id == committed.network.inventory),
+            };
+            context.state.plan_insertion(&intent.blobs.get(id).or_else(|| proposal.blobs.get(id))?, old)
+        };
+        let mut changes = Vec::from_iter(committed.list_blobs().filter_map(plan_insertion));
         let mut base_version = context.state.get_committed_version();
         let mut others = Vec::from_iter(context.state.rollouts.iter().filter(|rollout| rollout.version.is_none()));
         // Each policy of a batch has the new chunks of those before it.
         let mut archived_keys = BTreeSet::new();
         for (rollout, version) in batch.iter().filter_map(|rollout| Some((rollout, rollout.version?))) {
-            let (resolution, _, verdict) = self.get_attempt(rollout).get_results();
-            let sources = self.get_attempt(rollout).get_policy().id();
+            let attempt = self.get_attempt(rollout);
+            let (resolution, (_, verdict)) = (attempt.get_resolution(), attempt.get_latest_dry_run());
+            let sources = attempt.get_policy().id();
             let mut verdict =
                 Verdict { state: VerdictState::Committed, base_version, version: Some(version), ..verdict.clone() };
+            (verdict.events, verdict.event_count, verdict.events_hash) = intent.describe_events();
             verdict.report.phases =
                 vec![PhaseReport { traffic: verdict.report.phases[0].traffic.clone(), ..phase.clone() }];
             changes.extend(plan_attachments(context.state, &verdict, version));
@@ -173,10 +177,10 @@ impl RolloutQueue {
                 source: None,
                 verdict,
             });
-            let records = resolution.list_records(version, base_version, proposal.configuration.network.inventory);
+            let records = resolution.list_records(version, base_version, committed.network.inventory);
             let records = records.filter(|(key, _)| archived_keys.insert(key.clone()));
             changes.extend(records.map(|(key, value)| Change::ArchiveRecord { key, value }));
-            let configuration = Configuration { version, sources, ..proposal.configuration.clone() };
+            let configuration = Configuration { version, sources, ..committed.clone() };
             changes.push(Change::CommitVersion { configuration: configuration.clone(), record });
             others.retain(|other| {
                 self.plan_deferred_refusal(context, other, &configuration)
@@ -185,7 +189,7 @@ impl RolloutQueue {
             });
             base_version = version;
         }
-        Ok(changes)
+        changes
     }
 
     /// Refuses `rollout` if its dry run failed against the policy of `committed`.
@@ -198,34 +202,18 @@ impl RolloutQueue {
     }
 }
 
-fn create_proposal(context: &Context, rollout: &Rollout, attempt: &Attempt) -> Proposal {
-    let (resolution, intent, _) = attempt.get_results();
-    let committed = [context.state.get_committed_policy(), context.state.get_committed_inventory()];
-    let mut blobs = intent.blobs.select_blobs(intent.reference.list_blobs());
-    let configuration = Configuration {
-        version: rollout.version.expect("a batch has version numbers"),
-        sources: blobs.insert(attempt.get_policy().clone()),
-        epoch: intent.epoch + u64::from(resolution.inventory.is_some()),
-        network: intent.reference.clone(),
-        placement: blobs.insert(Blob::encode(&intent.placement)),
-    };
-    let old_ids = committed.map(|blob| Some(blobs.insert(blob?)));
-    let pairs = old_ids.into_iter().zip([configuration.sources, configuration.network.inventory]);
-    let patches = pairs.filter_map(|(old, new)| blobs.insert_patch(old?, new)).collect();
-    let shards = intent.placement.members.keys().copied().collect();
-    Proposal { configuration, blobs, patches, shards, reservation_position: context.position, start_time: context.now }
-}
-
 /// Returns the report of the prepared tables, once they are acknowledged and agree with the dry run of `attempt`.
 fn check_prepared_tables(
     context: &Context,
     proposal: &Proposal,
     attempt: &Attempt,
 ) -> Result<PhaseReport, Interruption> {
-    let (_, intent, verdict) = attempt.get_results();
-    let totals = collect_acknowledgments(context.workers, &proposal.configuration, |status| status.prepared.as_ref())?;
+    let (plan, verdict) = attempt.get_first_dry_run();
+    let totals = collect_acknowledgments(context.workers, &proposal.configuration, |status: &WorkerStatus| {
+        status.prepared.as_ref().filter(|_| status.proposal_id == Some(proposal.id))
+    })?;
     let seconds = (context.now - proposal.start_time).as_secs_f64();
-    let phase = PhaseReport::from_totals(&totals, proposal.configuration.version, seconds, &intent.network);
+    let phase = PhaseReport::from_totals(&totals, proposal.configuration.version, seconds, &plan.intent.network);
     if phase.violation_count > 0 {
         return Err(Interruption::Fail(format!(
             "the audit of the prepared tables found {} violations",

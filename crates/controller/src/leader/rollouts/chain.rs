@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use metaroute_protocol::BlobId;
+
 use super::attempt::{Attempt, Parent};
 use super::{Action, Context, RolloutQueue};
 use crate::leader::acknowledgments::WaitReason;
@@ -15,6 +17,17 @@ pub(super) struct Chain<'a> {
     pub(super) verified: Vec<&'a Rollout>,
     /// Whether the rollout after those is being verified against the last of them.
     pub(super) is_growing: bool,
+    /// The start whose dry runs are in progress or have passed, with their merged policies.
+    pub(super) planned: Vec<(&'a Rollout, BlobId)>,
+    /// Whether the rollout after those is being merged or proved.
+    pub(super) is_merging: bool,
+}
+
+impl Chain<'_> {
+    /// Counts the rollouts at the start of `planned` whose numbers are reserved for their merged policies.
+    pub(super) fn count_reserved(&self) -> usize {
+        self.planned.iter().take_while(|(rollout, policy)| rollout.get_reserved_sources() == Some(*policy)).count()
+    }
 }
 
 impl Rollout {
@@ -71,7 +84,7 @@ impl RolloutQueue {
         // The parent of the next rollout. It is `None` behind one whose result is unknown or changes the inventory.
         let mut tip = Some(Parent::Version(newest));
         let (mut chain_length, mut is_growing) = (0, false);
-        let mut resolving_count = 0;
+        let (mut resolving_count, mut planned, mut is_merging) = (0, Vec::new(), false);
         for rollout in context.state.rollouts.iter().filter(|rollout| rollout.record.is_none()) {
             let attempt = self.get_attempt_mut(rollout);
             if let Some(changes) = attempt.plan_bad_input(context, rollout) {
@@ -130,8 +143,12 @@ impl RolloutQueue {
                 continue;
             }
             let is_in_chain = parent.is_some() && chain_parent.is_some();
+            if is_in_chain && planned.len() == chain_length {
+                is_merging = !attempt.has_current_dry_run(context.state);
+                planned.extend((!is_merging).then(|| (rollout, attempt.get_policy().id())));
+            }
             if is_in_chain && verified.len() == chain_length {
-                is_growing = attempt.verdict.is_none();
+                is_growing = attempt.verdict.is_none() || is_merging;
                 if !is_growing {
                     attempt.verification_time.get_or_insert(context.now);
                     verified.push(rollout);
@@ -140,7 +157,7 @@ impl RolloutQueue {
             tip = attempt.policy.clone().filter(|_| is_in_chain && attempt.can_be_parent).map(Parent::Queued);
             chain_length += 1;
         }
-        (Chain { verified, is_growing }, refusals)
+        (Chain { verified, is_growing, planned, is_merging }, refusals)
     }
 }
 

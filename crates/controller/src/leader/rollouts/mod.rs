@@ -3,12 +3,15 @@
 //! Edits that have a base form a *chain*: each is merged into, and verified against, the result of the one before it.
 //! Only the merges are serial; proofs and dry runs overlap.
 //! The verified start of the chain is a *batch*. Workers prepare only its last version, and one entry commits all of it.
+//! Events restart none of these steps: if any have arrived meanwhile, one more dry run confirms the batch.
 //!
 //! Each step is derived from the replicated state and the workers' statuses, so a new leader resumes by doing the same.
 
 mod attempt;
 mod batch;
 mod chain;
+mod confirmation;
+mod proposal;
 mod resolve_task;
 
 use std::collections::BTreeMap;
@@ -18,7 +21,8 @@ use std::time::Duration;
 use attempt::Attempt;
 use metaroute_analysis::JobOutput;
 use metaroute_api::ApiResult;
-use metaroute_protocol::{BlobStore, Configuration, LogPosition, PatchReference, ShardId, Verdict};
+use metaroute_protocol::{Configuration, LogPosition, Verdict};
+use proposal::Proposal;
 pub use resolve_task::{ResolveTask, Resolved};
 
 use super::acknowledgments::{HostView, WaitReason};
@@ -44,36 +48,27 @@ pub(super) struct Context<'a> {
 /// Something that the leader must do for the queue.
 pub(super) enum Action {
     Resolve(Box<ResolveTask>),
-    StartDryRun { request_id: String, author: String, plan: Box<JobPlan> },
-    CancelDryRun { request_id: String },
+    StartDryRun {
+        request_id: String,
+        author: String,
+        plan: Box<JobPlan>,
+    },
+    CancelDryRun {
+        request_id: String,
+    },
     Append(Vec<Change>),
-}
-
-/// What workers are asked to prepare.
-#[derive(Clone)]
-pub(super) struct Proposal {
-    pub(super) configuration: Configuration,
-    pub(super) blobs: BlobStore,
-    /// Each turns a committed blob into a proposed one, and is among `blobs`.
-    pub(super) patches: Vec<PatchReference>,
-    /// Of the proposed placement.
-    pub(super) shards: Vec<ShardId>,
-    /// An entry at which the version number was reserved.
-    reservation_position: LogPosition,
-    start_time: Duration,
-}
-
-impl Proposal {
-    /// Workers get the proposal only then, because they count a shard without a host as down.
-    pub(super) fn has_hosts(&self, state: &State) -> bool {
-        self.shards.iter().all(|shard| state.fleet.hosts.contains_key(shard))
-    }
+    /// Poll again at once.
+    Repeat,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct RolloutQueue {
     /// By request ID.
     attempts: BTreeMap<String, Attempt>,
+    /// The request ID of the attempt whose proposal workers get.
+    proposed_id: Option<String>,
+    /// Set from the start of the batch's confirmation, while the workers keep their prepared routes.
+    is_confirming: bool,
 }
 
 impl RolloutQueue {
@@ -94,11 +89,13 @@ impl RolloutQueue {
             attempt.deadline = deadline.clamp(attempt.start_time, attempt.start_time + rollout.timeout);
         }
         let (chain, mut changes) = self.verify_chain(context, &mut actions);
+        self.update_proposal(context, &chain);
         if !context.can_append {
             return actions;
         }
+        self.is_confirming &= self.get_proposal().is_some_and(|proposal| proposal.is_prepared(context));
         if changes.is_empty() {
-            changes = self.advance_batch(context, &chain);
+            changes = self.advance_batch(context, &chain, &mut actions);
         }
         if changes.is_empty() {
             let uncommitted = context.state.rollouts.iter().filter(|rollout| rollout.record.is_none());
@@ -120,8 +117,8 @@ impl RolloutQueue {
         }
     }
 
-    pub(super) fn get_proposal(&self, state: &State) -> Option<&Proposal> {
-        self.find_proposal(state.get_last_reserved().filter(|rollout| rollout.record.is_none())?)
+    pub(super) fn get_proposal(&self) -> Option<&Proposal> {
+        self.attempts.get(self.proposed_id.as_ref()?)?.proposal.as_ref()
     }
 
     /// Returns when this leader started to prepare the version that is being activated.
@@ -134,10 +131,16 @@ impl RolloutQueue {
         Some(self.find_proposal(state.get_last_reserved()?)?.start_time)
     }
 
-    /// Returns true while a change of the state makes the first rollout repeat its steps.
-    pub(super) fn is_repeating(&self, state: &State) -> bool {
+    /// Returns the ID of the rollout that is being confirmed. Any event would restart that.
+    pub(super) fn find_confirming_rollout(&self) -> Option<&str> {
+        self.proposed_id.as_deref().filter(|_| self.is_confirming)
+    }
+
+    /// Returns true if the first rollout would need no confirmation if no event arrived before its commit.
+    pub(super) fn has_current_dry_run(&self, state: &State) -> bool {
         let first = state.rollouts.first().filter(|rollout| rollout.record.is_none());
-        first.and_then(|rollout| self.attempts.get(&rollout.request_id)).is_some_and(|attempt| attempt.is_repeated)
+        let plan = first.and_then(|rollout| self.attempts.get(&rollout.request_id)?.plan.as_ref());
+        plan.is_some_and(|plan| plan.intent.epoch == state.epoch)
     }
 
     pub(super) fn get_wait_reason(&self, rollout: &Rollout) -> Option<&WaitReason> {

@@ -62,8 +62,8 @@ pub(super) fn render_summary(status: &Status) -> String {
         text += &format!("The version is not confirmed: {UNCONFIRMED_VERSION}.\n");
     }
     text.extend(status.mismatch.iter().map(|mismatch| format!("Error: {mismatch}.\n")));
-    if !status.events.is_empty() {
-        text += &format!("Events in force: {}\n", summarize_list(&status.events));
+    if let Some(events) = metaroute_analysis::summarize_first_names(&status.events, status.event_count) {
+        text += &format!("Events in force: {events}\n");
     }
     replace_controls(&text)
 }

@@ -1,0 +1,68 @@
+//! A feed of events that is folded into snapshots.
+
+use metaroute_network::{Event, GeneratorOptions, Network, generate_network};
+use metaroute_protocol::{Blob, BlobPatch, BlobStore, EventHistory, NetworkCache, NetworkReference};
+use metaroute_testing::RouteFeed;
+
+fn create_inventory() -> Network {
+    generate_network(GeneratorOptions::SMALL).unwrap().files.parse().unwrap()
+}
+
+/// Returns the reference of `history`, and only the blobs that it names.
+fn store_history(inventory: &Blob, history: &EventHistory) -> (NetworkReference, BlobStore) {
+    let event_batches = history.list_blobs().map(Blob::id).collect();
+    let blobs = history.list_blobs().chain([inventory]).map(|blob| Blob::from(bytes::Bytes::from(blob.clone())));
+    (NetworkReference { inventory: inventory.id(), event_batches }, blobs.collect())
+}
+
+#[test]
+fn a_node_that_follows_the_feed_and_one_that_starts_from_a_snapshot_have_the_same_network() {
+    let mut network = create_inventory();
+    let (inventory, cache) = (Blob::from_value(network.clone()), NetworkCache::default());
+    let (mut feed, mut history, mut folded) = (RouteFeed::new(&network, 1), EventHistory::default(), None);
+    for index in 0..300 {
+        let mut events = Vec::from_iter(feed.by_ref().take(index % 7));
+        let router = network.get_router_name(network.list_routers().next().unwrap());
+        let fault = format!("router-{} {router}", if index % 100 < 50 { "crash" } else { "restart" });
+        events.extend((index % 50 == 0).then(|| fault.parse::<Event>().unwrap()));
+        events.iter().for_each(|event| network.apply(event).unwrap());
+        history.push_batch(&events);
+        if index % 70 == 0 {
+            folded = Some((EventHistory::from_network(&network, history.compute_name()), history.compute_name()));
+        } else if let Some((snapshot, name)) = folded.take_if(|_| index % 70 == 5) {
+            let last_name = history.compute_name();
+            assert!(history.replace_start(&snapshot, name));
+            assert_eq!(history.compute_name(), last_name);
+        }
+        let (reference, blobs) = store_history(&inventory, &history);
+        assert!(reference.event_batches.len() <= 17, "{} blobs", reference.event_batches.len());
+        let expected = network.list_events_in_force();
+        assert_eq!(network.summarize_events().1, expected.len());
+        for cache in [&cache, &NetworkCache::default()] {
+            let actual = cache.load_network(&reference, &blobs).unwrap();
+            assert_eq!((actual.prefixes(), &actual.list_events_in_force()), (network.prefixes(), &expected));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_of_a_cached_state_is_not_read_and_differs_from_the_next_by_its_events() {
+    let mut network = create_inventory();
+    let (inventory, cache) = (Blob::from_value(network.clone()), NetworkCache::default());
+    let (mut feed, mut history) = (RouteFeed::new(&network, 2), EventHistory::default());
+    let [old, new] = [30_000, 5].map(|count| {
+        let events = Vec::from_iter(feed.by_ref().take(count));
+        events.iter().for_each(|event| network.apply(event).unwrap());
+        history.push_batch(&events);
+        EventHistory::from_network(&network, history.compute_name())
+    });
+    let [before, after] = [&history, &new].map(|history| {
+        let (reference, blobs) = store_history(&inventory, history);
+        cache.load_network(&reference, &blobs).unwrap()
+    });
+    assert!(before.shares_state_with(&after));
+    let [old, new] = [&old, &new].map(|history| history.get_snapshot().unwrap());
+    let patch_length = BlobPatch::compute(old, new).unwrap().blob.id().length;
+    assert!(new.id().length > 100_000 && patch_length < 5_000, "{patch_length} of {} bytes", new.id().length);
+    assert_eq!(network.summarize_events().0.len(), 100);
+}
