@@ -4,7 +4,7 @@ use crate::error::{AnalysisError, Result};
 use crate::forwarding::{Origin, TableView, find_owner};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
-use crate::replay::PathEvaluator;
+use crate::replay::{ELIMINATION_REASON, PathEvaluator};
 use crate::routes::trace_packet;
 use crate::slice::list_origin_routers;
 use crate::{
@@ -14,7 +14,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Table};
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
-use metaroute_policy::{Program, Weight};
+use metaroute_policy::{EXIT_NAME, Program, Weight};
 use metaroute_selector::{find_covering_destinations, find_prefixes_within};
 use std::{
     cmp::Ordering,
@@ -59,7 +59,11 @@ fn build_explanation(
     let packet_matches = network.find_matching_destinations(forwarding_address).collect_vec();
     let destinations = packet_matches.iter().copied().sorted().collect_vec();
     let simulation = converge(&destinations);
-    let hops = trace_packet(network, router, &packet_matches, |router, id| simulation.get_selection(router, id));
+    let hops =
+        trace_packet(network, router, &packet_matches, |router, id| get_table(&simulation, id).get_selection(router));
+    let last_table = hops.last().and_then(|&(router, found)| Some((router, get_table(&simulation, found?))));
+    let dead_end = last_table.and_then(|(router, table)| table.find_dead_end(router));
+    let final_arcs = last_table.into_iter().flat_map(|(router, table)| table.follow_dead_end(router));
     let get_name = |router| network.get_router_name(router).to_owned();
     let forwarding_matches = hops.iter().dedup_by(|left, right| left.1 == right.1).filter_map(|&(router, found)| {
         Some(ForwardingMatch { router: get_name(router), prefix: network.get_prefix(found?) })
@@ -73,11 +77,17 @@ fn build_explanation(
         status: RouteStatus::Prohibited,
         path: Vec::new(),
         forwarding_address,
-        forwarding_path: hops.iter().map(|&(router, _)| get_name(router)).collect(),
-        forwarding_outcome: hops
-            .last()
-            .and_then(|&end| find_outcome(network, &packet_matches, end))
-            .unwrap_or(PacketOutcome::Dropped),
+        forwarding_path: hops
+            .iter()
+            .map(|hop| hop.0)
+            .chain(final_arcs.map(|arc| network.get_sender(arc)))
+            .map(get_name)
+            .collect(),
+        forwarding_outcome: match dead_end {
+            Some(end) => end.is_loop.then_some(PacketOutcome::Looping),
+            None => hops.last().and_then(|&end| find_outcome(network, &packet_matches, end)),
+        }
+        .unwrap_or(PacketOutcome::Dropped),
         forwarding_matches: forwarding_matches.collect(),
         prohibited_longer_matches: found.prohibited_longer_matches,
         origins: Vec::new(),
@@ -91,7 +101,7 @@ fn build_explanation(
             model,
             evaluator: PathEvaluator::new(model),
             destination,
-            table: get_table(&simulation, destination),
+            table: get_table(&simulation, destination).routes(),
         };
         [explanation.origins, explanation.crashed_origins] = [true, false].map(|is_live| {
             let origins = list_origin_routers(network, destination);
@@ -153,7 +163,11 @@ impl Routes<'_> {
     fn list_sources(&self, router: RouterId) -> impl Iterator<Item = Option<ArcId>> {
         let network = self.model.network();
         let origination = list_origin_routers(network, self.destination).contains(&router).then_some(None);
-        origination.into_iter().chain(network.get_incoming_arcs(router).iter().copied().map(Some))
+        let overlay = self.model.bindings().overlay();
+        let carries_routes = move |&arc: &ArcId| overlay.is_none_or(|overlay| overlay.carries_routes(network, arc));
+        origination
+            .into_iter()
+            .chain(network.get_incoming_arcs(router).iter().copied().filter(carries_routes).map(Some))
     }
 
     /// Returns a candidate, and its weight if it is usable. The caller sets the outcome of a usable one that loses.
@@ -180,7 +194,10 @@ impl Routes<'_> {
                 }
                 Err(prohibition) => {
                     let source = source.insert(self.evaluator.locate_source(prohibition.span));
-                    (CandidateOutcome::Prohibited, format!("prohibited by {source}"))
+                    match self.evaluator.is_elimination(prohibition) {
+                        true => (CandidateOutcome::Prohibited, ELIMINATION_REASON.into()),
+                        false => (CandidateOutcome::Prohibited, format!("prohibited by {source}")),
+                    }
                 }
             },
         };
@@ -253,7 +270,10 @@ impl Routes<'_> {
         let [value, best_value] =
             [weight, best].map(|weight| component.format_value(&weight.0[id], self.model.bindings().symbols()));
         candidate.outcome = CandidateOutcome::Lost;
-        candidate.reason = format!("lost on {}: {value} ranks worse than {best_value}", component.name);
+        candidate.reason = match component.name.as_str() {
+            EXIT_NAME => "lost on the name of its exit, which is equally near".into(),
+            name => format!("lost on {name}: {value} ranks worse than {best_value}"),
+        };
         candidate.component = Some(component.name.clone());
         candidate.source = Some(self.evaluator.locate_source(component.span));
     }
@@ -266,6 +286,9 @@ impl Routes<'_> {
         if arcs.clone().all(|arc| network.is_arc_up(arc)) && routers.clone().all(|id| network.is_router_live(id)) {
             return None;
         }
+        // The evaluator has the IGP distances and the eliminations of the failed network.
+        let bindings = self.model.bindings();
+        bindings.find_session_overlay().or(bindings.find_eliminating_overlay()).is_none().then_some(())?;
         let outgoing_arcs = arcs.into_group_map_by(|&arc| network.get_sender(arc));
         let (program, mut selections) = (&self.model.policy().program, vec![Selection::Prohibited; routers.len()]);
         let create_offer = |router, arc, weight| Offer {

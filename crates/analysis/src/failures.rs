@@ -30,7 +30,7 @@ pub(crate) fn count_sweep_slices(network: &Network, query: &SweepQuery) -> usize
     // The slices report an invalid query.
     let paired_count = select_paired_links(&network.into(), query).map_or(0, |links| links.len());
     let kind_count = list_kinds(query).filter(|&kind| !list_kind(&network.into(), kind).is_empty()).count();
-    let failed_link_count = network.link_count() * kind_count + paired_count.pow(2);
+    let failed_link_count = network.count_physical_links() * kind_count + paired_count.pow(2);
     count_destination_slices(network) * failed_link_count.div_ceil(SLICE_FAILED_LINK_COUNT)
 }
 
@@ -91,7 +91,7 @@ fn list_groups(network: &Network, link: LinkId) -> impl Iterator<Item = &str> {
 }
 
 fn list_live_links(network: &Network) -> impl Iterator<Item = LinkId> {
-    network.list_links().filter(|link| network.is_arc_up(link.forward_arc()))
+    network.list_physical_links().filter(|link| network.is_arc_up(link.forward_arc()))
 }
 
 /// Returns the single failures of `kind` among the links that are up and the live routers.
@@ -201,7 +201,7 @@ pub(crate) fn list_former_groups(kinds: &[FailureKind], table: &RouterTable, bas
 /// Returns the names of the ends of `arc`, its index among the arcs between them, and their number.
 fn identify_arc(network: &Network, arc: ArcId) -> ([&str; 2], usize, usize) {
     let ends = [network.get_receiver(arc), network.get_sender(arc)];
-    let arcs = network.find_arcs(ends[0], ends[1]);
+    let arcs = network.find_physical_arcs(ends[0], ends[1]);
     (ends.map(|router| network.get_router_name(router)), arcs.partition_point(|&other| other < arc), arcs.len())
 }
 

@@ -9,6 +9,8 @@ use metaroute_network::{ArcContext, ArcId, Bindings, DestinationId, Network, Ori
 use metaroute_policy::{GuardIndex, Policy, Prohibition, Span, Weight};
 use std::sync::Arc;
 
+pub(crate) const ELIMINATION_REASON: &str = "eliminated by a better MED from the same neighboring AS";
+
 pub(crate) struct PathEvaluator {
     pub(crate) policy: Arc<Policy>,
     pub(crate) network: Network,
@@ -54,6 +56,12 @@ impl PathEvaluator {
         let (Self { network, bindings, .. }, program) = (self, &self.policy.program);
         self.guards
             .extend(weight, &ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) })
+    }
+
+    /// Whether `prohibition` is the elimination by another route's MED, and no rule.
+    pub(crate) fn is_elimination(&self, prohibition: Prohibition) -> bool {
+        let within = self.bindings.overlay().and_then(|bound| bound.overlay.within);
+        within.is_some_and(|within| self.policy.program.components[within.med].span == prohibition.span)
     }
 
     pub(crate) fn locate_source(&self, span: Span) -> SourceLine {

@@ -121,8 +121,11 @@ pub fn list_routes<'a>(
             .and_then(|destination| Path::trace(network, router, |router| get_selection(router, destination)));
         let names = list_names(path.as_ref(), network);
         let hops = match lookup {
-            Lookup::Address(_) => trace_packet(network, router, &destinations[index], get_selection),
-            Lookup::Prefix(_) => Vec::new(),
+            // Selections alone do not show the IGP path that a session stands for.
+            Lookup::Address(_) if !network.has_sessions_file() => {
+                trace_packet(network, router, &destinations[index], get_selection)
+            }
+            _ => Vec::new(),
         };
         let branches = found.destination.map(|destination| get_fib_entry(router, destination).branches);
         let next_hops = branches.iter().flatten().map(|&arc| network.get_router_name(network.get_sender(arc)));

@@ -140,7 +140,7 @@ fn count_links<'a>(
 ) -> impl Iterator<Item = ([String; 2], [usize; 2])> {
     let missing_links: HashSet<_> = outage.links.iter().map(|ends| ends.each_ref().map(String::as_str)).collect();
     let mut counts = BTreeMap::<_, [usize; 2]>::new();
-    for arc in network.list_forward_arcs() {
+    for arc in network.list_physical_links().map(|link| link.forward_arc()) {
         let ends = [network.get_receiver(arc), network.get_sender(arc)].map(|router| &routers[router.index()]);
         let Some(mut names) = get_names(ends) else { continue };
         names.sort_unstable();

@@ -81,6 +81,12 @@ impl<'a> Export<'a> {
                 .with_note("the configurations carry the weight in communities that such a router does not send");
             return Err(refuse_policy(diagnostic));
         }
+        if let Some(overlay) = policy.algebra.find_overlay() {
+            return Err(refuse_policy(Diagnostic::error(
+                overlay.span,
+                "a policy with an `overlay` cannot be exported",
+            )));
+        }
         let bindings = network.bind(program)?;
         let translator = Translator::new(program, bindings.symbols());
         let encoding = stack::check_nesting(program)

@@ -105,7 +105,7 @@ impl LinkRecords {
 }
 
 fn list_rows(network: &Network) -> Result<Vec<Row<'_>>, ExportError> {
-    let [_, table, _] = network.to_tables(&Default::default());
+    let [_, table, ..] = network.to_tables(&Default::default());
     let mut rows = Vec::new();
     for (arc, row) in (0..).step_by(2).map(ArcId).zip(table.rows) {
         let names = [network.get_receiver(arc), network.get_sender(arc)].map(|router| network.get_router_name(router));

@@ -36,6 +36,7 @@ mod merge;
 mod model;
 mod prefilters;
 
+mod packet_tables;
 mod parallel_run;
 mod progress;
 mod recheck;
@@ -57,6 +58,7 @@ pub use fib::FibEntry;
 pub use lane_slots::{vectorize, visit_slot_lanes};
 pub use model::Model;
 
+pub use packet_tables::DeadEnd;
 pub use progress::Progress;
 pub use shard::{
     BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, OpenGroup, Plane, RepairCosts, RepairStrategy,

@@ -7,7 +7,7 @@ use crate::translation::Translation;
 use itertools::Itertools;
 use metaroute_network::{ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination, RouterId};
 use metaroute_policy::ir::{CompiledPolicy, Member, ProgramDifference, Rank, SiteTable, Translator};
-use metaroute_policy::{Context, Fact, Multipath, Operand, Policy, Program, Scope, Value};
+use metaroute_policy::{Context, Fact, GuardIndex, Multipath, Operand, Policy, Program, Scope, Value};
 use std::sync::{Arc, OnceLock};
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
@@ -20,6 +20,8 @@ pub struct Model {
     pub(crate) extensions: Arc<Extensions>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
     pub(crate) arc_differences: ArcDifferenceCache,
+    /// Only for the `within` of an overlay.
+    pub(crate) guard_index: OnceLock<GuardIndex>,
 }
 
 /// A policy with the values that its attributes have in a network.
@@ -67,7 +69,7 @@ impl Model {
         });
         let functions = Functions::new(&bound, change.as_ref());
         let layout = Layout::new(bound.translator.list_registers(), &bound.network, &functions, change.as_ref());
-        let extensions = Extensions::build(&functions, &layout, change.as_ref());
+        let extensions = Extensions::build(&functions, (&layout, &bound), change.as_ref());
         let multipath = bound.policy.declarations().multipath;
         Ok(Self {
             tie_masks: layout.list_rank_masks(multipath.map_or(layout.registers.len(), |own| own.component_count)),
@@ -76,6 +78,7 @@ impl Model {
             layout,
             extensions,
             full_graph: OnceLock::new(),
+            guard_index: OnceLock::new(),
             arc_differences: Default::default(),
         })
     }
@@ -130,6 +133,7 @@ impl Model {
 
 impl BoundPolicy {
     fn new(policy: Arc<CompiledPolicy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
+        let base_bindings = base.map(|base| &*base.bindings);
         let base = base.filter(|base| base.network.shares_attributes_with(&network));
         let (bindings, translator) = match base {
             Some(base) if Arc::ptr_eq(&base.policy, &policy) => (base.bindings.clone(), base.translator.clone()),
@@ -148,7 +152,8 @@ impl BoundPolicy {
             _ => (network.close_sessions(&bindings, policy.declarations(), || &policy.load_policy().program)?)
                 .map_or(bindings, Arc::new),
         };
-        Ok(Self { policy, network, bindings, translator })
+        let updated = base_bindings.and_then(|base| network.update_igp(policy.declarations(), &bindings, base));
+        Ok(Self { bindings: updated.map_or(bindings, Arc::new), policy, network, translator })
     }
 
     /// Returns the function that gives the attribute values of `arc`.
@@ -227,7 +232,7 @@ impl<'a> Change<'a> {
         let has_same_arc_values = old.bound.policy.has_normal_symbols()
             && new.policy.has_normal_symbols()
             && old.network().shares_attributes_with(&new.network)
-            && old.bindings().has_same_closed_sessions(&new.bindings);
+            && old.bindings().has_same_derived_values(&new.bindings);
         Self { old, new, translation, programs, has_same_arc_values, changed_inputs: OnceLock::new() }
     }
 

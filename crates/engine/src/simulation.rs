@@ -1,11 +1,12 @@
 //! The stable state of all routers for some destinations.
 
 use crate::graph::Graph;
+use crate::packet_tables::derive_packet_table;
 use crate::parallel_run::{ClassResult, ParallelRun};
 use crate::recheck::recheck_table;
 use crate::{ClassId, Classes, FibEntry, Model, Progress, Selection, Table, Totals, Violation};
 use metaroute_network::{DestinationId, RouterId};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// Converged and audited tables. Clones and successors share the tables that they have in common.
 #[derive(Clone)]
@@ -14,6 +15,8 @@ pub struct Simulation {
     pub(crate) classes: Arc<Classes>,
     pub(crate) graph: Arc<Graph>,
     pub(crate) tables: Arc<[Arc<Table>]>,
+    /// By class if routes cross iBGP sessions, and otherwise empty. Each is derived on first use.
+    packet_tables: Arc<[OnceLock<Arc<Table>>]>,
     totals: Totals,
 }
 
@@ -47,13 +50,31 @@ impl Simulation {
         };
         let totals = results.iter().zip((0..).map(ClassId)).map(compute_totals).sum();
         let tables = results.into_iter().map(|(table, _)| table).collect();
-        Self { model, graph, classes, tables, totals }
+        let packet_table_count = model.bindings().find_session_overlay().map_or(0, |_| classes.len());
+        let packet_tables = vec![OnceLock::new(); packet_table_count].into();
+        Self { model, graph, classes, tables, packet_tables, totals }
+    }
+
+    /// Takes the packet tables of `old` that are still valid. `find_old_class` takes a destination of this simulation.
+    pub(crate) fn inherit_packet_tables(
+        self,
+        old: &Self,
+        find_old_class: impl Fn(DestinationId) -> Option<ClassId>,
+    ) -> Self {
+        let Some(overlay) = self.model.bindings().find_session_overlay() else { return self };
+        for ((slot, routes), destinations) in self.packet_tables.iter().zip(&*self.tables).zip(self.classes.iter()) {
+            let table = find_old_class(destinations[0]).and_then(|class| old.packet_tables.get(class.index())?.get());
+            table
+                .filter(|table| table.is_derived_from(routes, &overlay.igp))
+                .inspect(|&table| _ = slot.set(table.clone()));
+        }
+        self
     }
 
     /// Audits the routes to `destination` with the reference evaluator, at every `stride`-th router.
     pub fn recheck_routes(&self, destination: DestinationId, stride: usize) -> Vec<Violation> {
         let violations =
-            self.find_table(destination).map(|table| recheck_table(&self.model, destination, table, stride));
+            self.find_routes(destination).map(|table| recheck_table(&self.model, destination, table, stride));
         violations.into_iter().flatten().map(|(router, kind)| Violation { kind, router, destination }).collect()
     }
 
@@ -75,8 +96,17 @@ impl Simulation {
         self.classes.get_class(destination)
     }
 
+    /// Returns the table by which packets are forwarded. If routes cross iBGP sessions, it differs from [`Table::routes`].
+    #[inline]
     pub fn get_table(&self, class: ClassId) -> &Arc<Table> {
-        &self.tables[class.index()]
+        let routes = &self.tables[class.index()];
+        let Some(slot) = self.packet_tables.get(class.index()) else { return routes };
+        let overlay = self.model.bindings().overlay().expect("only an overlay has packet tables");
+        slot.get_or_init(|| Arc::new(derive_packet_table(&self.model, &overlay.igp, routes)))
+    }
+
+    fn find_routes(&self, destination: DestinationId) -> Option<&Arc<Table>> {
+        self.get_class(destination).map(|class| &self.tables[class.index()])
     }
 
     /// Returns the table of `destination`, unless it is not simulated.
@@ -86,12 +116,12 @@ impl Simulation {
 
     /// Returns the selection of `router`, which is prohibited if `destination` is not simulated.
     pub fn get_selection(&self, router: RouterId, destination: DestinationId) -> Selection {
-        self.find_table(destination).map_or(Selection::Prohibited, |table| table.get_selection(router))
+        self.find_routes(destination).map_or(Selection::Prohibited, |table| table.get_selection(router))
     }
 
     /// Returns [`Self::get_selection`] with the way in which `router` forwards by it.
     pub fn get_fib_entry(&self, router: RouterId, destination: DestinationId) -> FibEntry {
-        let Some(table) = self.find_table(destination) else { return Selection::Prohibited.into() };
+        let Some(table) = self.find_routes(destination) else { return Selection::Prohibited.into() };
         FibEntry::new(&self.model, table.get_selection(router), table.list_ties_at(router))
     }
 }

@@ -3,6 +3,7 @@
 //! A route shrinks to its *slot*: the index of the selected candidate, in tie-break order. Its path is the chain of
 //! next hops, and its weight is recomputed along that path. A slot takes one byte, or more at a hub.
 
+use crate::packet_tables::Derivation;
 use crate::ties::{Bundles, Ties};
 use crate::{Totals, Violation, ViolationKind};
 use itertools::{Either, Itertools};
@@ -38,7 +39,7 @@ impl Selection {
 
 /// The meaning of each byte of a [`Table`].
 pub(crate) struct TableFormat {
-    network: Network,
+    pub(crate) network: Network,
     /// The hosted routers, in ascending order.
     pub(crate) routers: Vec<RouterId>,
     /// An index into `routers` and a shift within the slot: first every low byte, then the higher bytes of hubs.
@@ -136,11 +137,13 @@ pub struct Table {
     pub(crate) findings: Findings,
     /// Empty unless the table hosts every router.
     pub(crate) ties: Ties,
+    /// Only in a packet table.
+    pub(crate) derivation: Option<Box<Derivation>>,
 }
 
 impl Table {
     pub(crate) fn new(format: Arc<TableFormat>, words: Vec<u64>, findings: Findings) -> Self {
-        Self { format, words: Arc::new(words), patch: Vec::new(), findings, ties: Ties::default() }
+        Self { format, words: Arc::new(words), patch: Vec::new(), findings, ties: Ties::default(), derivation: None }
     }
 
     /// Returns this table with the slots of `patch`, each given with the index of its router.
@@ -151,8 +154,15 @@ impl Table {
             findings.replace_slot(&self.format.network, self.format.routers[router_index as usize], slots);
         }
         patch.extend(&self.patch);
-        Self { format: self.format.clone(), words: self.words.clone(), patch, findings, ties: self.ties.clone() }
-            .normalize_patch()
+        Self {
+            format: self.format.clone(),
+            words: self.words.clone(),
+            patch,
+            findings,
+            ties: self.ties.clone(),
+            derivation: None,
+        }
+        .normalize_patch()
     }
 
     /// Returns a table in another `format`. Each of `runs` moves the lowest bytes of some routers to a new first index.
@@ -177,7 +187,7 @@ impl Table {
             }
             Arc::new(bytes.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).collect())
         };
-        Self { format: format.clone(), words, patch, findings, ties }.normalize_patch()
+        Self { format: format.clone(), words, patch, findings, ties, derivation: None }.normalize_patch()
     }
 
     /// Sorts the patch, in which the first entry of a router counts, and writes a large one into a copy of the words.

@@ -65,7 +65,7 @@ impl Simulation {
             (table, change_count)
         };
         let results = results.into_par_iter().enumerate().map(count_changes).collect();
-        Self::from_results(model.clone(), graph, classes, results)
+        Self::from_results(model.clone(), graph, classes, results).inherit_packet_tables(self, find_old_class)
     }
 
     /// Returns the graph of `model`. It keeps the schedule unless the registers or many routers differ.

@@ -90,6 +90,7 @@ pub fn import_network(options: ImportOptions) -> Result<ImportedNetwork, ImportE
         links,
         destinations: destinations::format_destinations(&originations, &names, &mut assumptions),
         demands,
+        sessions: None,
     };
     Ok(ImportedNetwork { format, files, region_count: regions.iter().unique().count(), assumptions })
 }

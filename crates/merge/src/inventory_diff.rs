@@ -30,6 +30,8 @@ pub struct InventoryDiff {
     pub destinations: TableDiff,
     #[serde(default)]
     pub demands: TableDiff,
+    #[serde(default)]
+    pub sessions: TableDiff,
 }
 
 impl TableDiff {
@@ -95,17 +97,23 @@ impl InventoryDiff {
     pub fn compute(old: &Network, new: &Network) -> Self {
         let demands = TableDiff::compare_demands(old, new);
         let (old, new) = (old.to_differing_tables(new), new.to_differing_tables(old));
-        let [routers, links, destinations] = std::array::from_fn(|index| TableDiff::compute(&old[index], &new[index]));
-        Self { routers, links, destinations, demands }
+        let [routers, links, destinations, sessions] =
+            std::array::from_fn(|index| TableDiff::compute(&old[index], &new[index]));
+        Self { routers, links, destinations, demands, sessions }
     }
 
     /// Describes the first inventory of a cluster, all of whose rows are added.
     pub fn from_initial(network: &Network) -> Self {
         let origination_count = network.list_destinations().map(|id| network.get_originations(id).len()).sum();
-        let [routers, links, destinations, demands] =
-            [network.router_count(), network.link_count(), origination_count, network.list_demands().count()]
-                .map(|added_count| TableDiff { added_count, ..TableDiff::default() });
-        Self { routers, links, destinations, demands }
+        let [routers, links, destinations, demands, sessions] = [
+            network.router_count(),
+            network.count_physical_links(),
+            origination_count,
+            network.list_demands().count(),
+            network.list_sessions().count(),
+        ]
+        .map(|added_count| TableDiff { added_count, ..TableDiff::default() });
+        Self { routers, links, destinations, demands, sessions }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -124,6 +132,7 @@ impl fmt::Display for InventoryDiff {
             ("links", &self.links),
             ("destinations", &self.destinations),
             ("demands", &self.demands),
+            ("sessions", &self.sessions),
         ];
         let parts = tables.into_iter().filter(|(_, table)| **table != TableDiff::default()).map(|(name, table)| {
             let counts =

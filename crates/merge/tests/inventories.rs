@@ -66,6 +66,7 @@ fn demands_merge_as_a_whole_file() {
             links: format!("router,neighbor,cost\na,b,{cost}"),
             destinations: "prefix,router".into(),
             demands: mbps.map(|mbps| format!("router,destination,mbps\na,::/0,{mbps}")),
+            sessions: None,
         };
         files.parse().unwrap()
     };

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use clap::builder::{PathBufValueParser, TypedValueParser};
-use metaroute_network::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
+use metaroute_network::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SESSIONS_FILE};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{Read, Write};
@@ -44,7 +44,9 @@ pub(crate) fn create_report_path_parser() -> impl TypedValueParser<Value = PathB
 fn check_report_path(path: PathBuf, is_markdown: bool) -> Result<PathBuf, &'static str> {
     let Some(file) = path.canonicalize().ok().filter(|file| file.is_file()) else { return Ok(path) };
     let is_inventory = file.with_file_name(ROUTERS_FILE).exists()
-        && [ROUTERS_FILE, LINKS_FILE, DESTINATIONS_FILE, DEMANDS_FILE].iter().any(|name| file.ends_with(name));
+        && [ROUTERS_FILE, LINKS_FILE, DESTINATIONS_FILE, DEMANDS_FILE, SESSIONS_FILE]
+            .iter()
+            .any(|name| file.ends_with(name));
     let names_file = |argument: &OsString| {
         let value = argument.to_str().and_then(|text| text.strip_prefix("--")?.split_once('='));
         fs::canonicalize(value.map_or(argument.as_os_str(), |(_, value)| value.as_ref()))
@@ -116,10 +118,11 @@ impl OutputDirectory {
             check_replacement(&self.path, files.clone(), help)?;
         }
         let has_file = |expected| files.clone().any(|(name, _)| name.as_ref() == expected);
-        let demands = self.path.join(DEMANDS_FILE);
-        if has_file(ROUTERS_FILE) && !has_file(DEMANDS_FILE) && demands.exists() {
-            ensure!(self.force, "{} belongs to another network; {help}", demands.display());
-            fs::remove_file(&demands).with_context(|| format!("cannot remove {}", demands.display()))?;
+        for (name, path) in [DEMANDS_FILE, SESSIONS_FILE].map(|name| (name, self.path.join(name))) {
+            if has_file(ROUTERS_FILE) && !has_file(name) && path.exists() {
+                ensure!(self.force, "{} belongs to another network; {help}", path.display());
+                fs::remove_file(&path).with_context(|| format!("cannot remove {}", path.display()))?;
+            }
         }
         Ok(metaroute_network::write_files(&self.path, files)?)
     }

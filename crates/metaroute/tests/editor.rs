@@ -174,6 +174,16 @@ fn rules_for_sessions_have_definitions_and_diagnostics() {
 }
 
 #[test]
+fn overlay_has_definitions_and_the_verdict_on_its_med() {
+    let path = common::get_repository_path("examples/carrier/full-mesh.mr");
+    let (mut editor, mut policy) = (Editor::start(), Document::load(&path));
+    assert_eq!(editor.open_document(&policy), json!([]));
+    assert!(editor.query_position("definition", &policy, "path first")["uri"].as_str().unwrap().ends_with("edge.mr"));
+    editor.edit_document(&mut policy, "= minimal", "= best");
+    assert_eq!(editor.wait_for_diagnostics(&policy)[0]["range"]["start"], policy.find_position("within(route"));
+}
+
+#[test]
 fn definitions_resolve_across_files() {
     let (mut editor, policy, library) = (Editor::start(), Document::load(&get_policy("communities")), load_library());
     editor.open_document(&policy);

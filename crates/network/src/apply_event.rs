@@ -2,7 +2,9 @@
 
 use crate::attributes::Attributes;
 use crate::links::mirror_value;
-use crate::{ArcId, DestinationId, Event, Network, Origination, Problem, RouterId, normalize_unicode, parse_integer};
+use crate::{
+    ArcId, DestinationId, Event, LinkId, Network, Origination, Problem, RouterId, normalize_unicode, parse_integer,
+};
 use ipnet::IpNet;
 use std::collections::BTreeSet;
 
@@ -39,8 +41,17 @@ impl Network {
         self.faults.discard_edits();
     }
 
+    /// Returns this network with `links` down and `routers` crashed. Unlike an event, it leaves parallel links up.
+    pub fn with_failures(&self, links: &[LinkId], routers: &[RouterId]) -> Self {
+        let mut network = self.clone();
+        let faults = network.faults.make_mut();
+        links.iter().for_each(|link| faults.is_link_down[link.index()] = true);
+        routers.iter().for_each(|router| faults.is_router_crashed[router.index()] = true);
+        network
+    }
+
     fn require_arcs(&self, router: &str, neighbor: &str) -> Result<Vec<ArcId>, Problem> {
-        match self.find_arcs(self.routers.require_router(router)?, self.routers.require_router(neighbor)?) {
+        match self.find_physical_arcs(self.routers.require_router(router)?, self.routers.require_router(neighbor)?) {
             [] => Err(Problem::UnknownLink(router.to_owned(), neighbor.to_owned())),
             arcs => Ok(arcs.to_vec()),
         }

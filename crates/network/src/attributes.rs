@@ -64,6 +64,14 @@ impl Attributes {
         &self.columns
     }
 
+    /// Adds a column that is empty in every profile.
+    pub(crate) fn append_column(&mut self, name: &str) {
+        let (empty, mut profiles) = (self.cells.intern(b""), Interner::default());
+        self.profiles.iter().for_each(|cells| _ = profiles.intern(&[cells, &[empty]].concat()));
+        self.profiles = profiles;
+        self.columns.push(name.to_owned());
+    }
+
     pub(crate) fn profile_count(&self) -> usize {
         self.profiles.len()
     }

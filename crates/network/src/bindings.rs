@@ -5,7 +5,7 @@ use crate::declaration::parse_cell;
 use crate::hierarchy::BoundColumns;
 use crate::interner::Interner;
 use crate::sessions::ClosedSession;
-use crate::{ArcId, Network, NetworkError, ProfileId, RouterId, normalize_unicode};
+use crate::{ArcId, BoundOverlay, Network, NetworkError, ProfileId, RouterId, normalize_unicode};
 use metaroute_policy::{ABSENT, Attribute, AttributeId, AttributeSource, Diagnostic, Domain, Program, Scope, Value};
 use std::{borrow::Cow, sync::Arc};
 
@@ -13,14 +13,21 @@ use std::{borrow::Cow, sync::Arc};
 #[derive(Clone, Debug)]
 pub struct Bindings {
     /// For each attribute, its value at each arc, router or origin profile.
-    values: Vec<Arc<[Value]>>,
+    pub(crate) values: Vec<Arc<[Value]>>,
     symbols: Arc<[String]>,
     profile_count: usize,
     warnings: Vec<Diagnostic>,
     pub(crate) closed_sessions: Vec<ClosedSession>,
+    pub(crate) overlay: Option<BoundOverlay>,
 }
 
 impl Bindings {
+    /// Unlike the values, its IGP depends on the failures.
+    #[inline]
+    pub fn overlay(&self) -> Option<&BoundOverlay> {
+        self.overlay.as_ref()
+    }
+
     /// Returns the value of a link attribute in the direction `arc`.
     #[inline]
     pub fn get_link_value(&self, attribute: AttributeId, arc: ArcId) -> Value {
@@ -55,9 +62,10 @@ impl Bindings {
         &self.symbols
     }
 
-    /// Whether the same sessions are closed in `other`, which is from a network with the same links.
-    pub fn has_same_closed_sessions(&self, other: &Self) -> bool {
+    /// Whether the link attributes that depend on the policy are equal in `other`, which is from a network with the same links.
+    pub fn has_same_derived_values(&self, other: &Self) -> bool {
         self.closed_sessions.iter().map(|own| own.arc).eq(other.closed_sessions.iter().map(|own| own.arc))
+            && self.has_same_roles(other)
     }
 
     /// `id` is the attribute with [`AttributeSource::ClosedSession`].
@@ -94,9 +102,9 @@ impl Network {
         program: &Program,
         base: Option<(&Program, &Bindings)>,
     ) -> Result<Bindings, NetworkError> {
-        if let Some((_, bindings)) =
-            base.filter(|(old, bindings)| bindings.warnings.is_empty() && has_same_names(old, program))
-        {
+        if let Some((_, bindings)) = base.filter(|(old, bindings)| {
+            bindings.warnings.is_empty() && has_same_names(old, program) && program.find_overlay().is_none()
+        }) {
             return Ok(bindings.clone());
         }
         let program_symbols = program.symbols.iter().zip(0..).filter(|(symbol, _)| !symbol.is_ascii());
@@ -118,8 +126,8 @@ impl Network {
         let mut values: Vec<_> = shared.iter().cloned().map(Option::unwrap_or_default).collect();
         let (profiles, profile_count) = (self.list_origin_profiles(), self.origins.attributes.profile_count());
         for (scope, table, profiles) in [
-            (Scope::Router, &self.routers.attributes, &self.routers.profiles),
-            (Scope::Link, &self.arcs.attributes, &self.arcs.profiles),
+            (Scope::Router, &self.routers.attributes, &self.routers.profiles[..]),
+            (Scope::Link, &self.arcs.attributes, &self.arcs.profiles[..2 * self.count_physical_links()]),
             (Scope::Origin, &self.origins.attributes, &profiles),
         ] {
             for (id, attribute) in program.attributes.iter().enumerate() {
@@ -135,10 +143,13 @@ impl Network {
                     }
                 };
                 for (id, mut column) in (id..).zip(columns) {
-                    if scope == Scope::Origin {
-                        let placeholder =
-                            column.first().copied().unwrap_or_else(|| binder.create_placeholder(&attribute.domain));
-                        let mut by_profile = vec![placeholder; profile_count];
+                    let first = column.first().copied();
+                    let mut get_placeholder = || first.unwrap_or_else(|| binder.create_placeholder(&attribute.domain));
+                    if scope == Scope::Link && column.len() < self.arc_count() {
+                        // No rule reads the cells of a session.
+                        column.resize(self.arc_count(), get_placeholder());
+                    } else if scope == Scope::Origin {
+                        let mut by_profile = vec![get_placeholder(); profile_count];
                         profiles.iter().zip(column).for_each(|(&profile, value)| by_profile[profile as usize] = value);
                         column = by_profile;
                     }
@@ -158,11 +169,21 @@ impl Network {
                     values[id] = ArcId::list_first(column.len()).map(|arc| column[arc.reverse().index()]).collect();
                 }
                 AttributeSource::ClosedSession => values[id] = vec![0; self.arc_count()].into(),
+                AttributeSource::RouterIndex => values[id] = (0..self.router_count() as Value).collect(),
                 _ => {}
             }
         }
         let symbols = (0..binder.symbols.len() as u32).map(|id| binder.symbols.get_text(id).to_owned()).collect();
-        Ok(Bindings { values, symbols, profile_count, warnings: binder.warnings, closed_sessions: Vec::new() })
+        let mut bindings = Bindings {
+            values,
+            symbols,
+            profile_count,
+            warnings: binder.warnings,
+            closed_sessions: Vec::new(),
+            overlay: None,
+        };
+        self.bind_overlay(program, &mut bindings)?;
+        Ok(bindings)
     }
 
     /// Returns the profiles that some origination has.
@@ -241,10 +262,14 @@ impl Binder<'_> {
         let column = match table.require_column(name) {
             Ok(column) => column,
             Err(_) if profiles.is_empty() => return Ok(vec![Vec::new(); count]),
-            Err(problem) if attribute.is_optional && attribute.source == AttributeSource::Cell => {
-                let message = format!("{attribute} is always absent: {}", table.locate_in_header(problem));
+            Err(problem)
+                if attribute.is_optional
+                    && (attribute.source == AttributeSource::Cell || self.is_announced(attribute, name)) =>
+            {
+                let message =
+                    format!("{}.{name} is always absent: {}", attribute.scope, table.locate_in_header(problem));
                 self.warnings.push(Diagnostic::warning(attribute.span, message));
-                return Ok(vec![vec![ABSENT; profiles.len()]]);
+                return Ok(vec![vec![ABSENT; profiles.len()]; count]);
             }
             Err(problem) => return Err(table.locate_in_header(problem)),
         };
@@ -303,6 +328,12 @@ impl Binder<'_> {
             let message = format!("the network has no {attribute} {:?}", self.program.symbols[symbol as usize]);
             self.warnings.push(Diagnostic::warning(span, message));
         }
+    }
+
+    /// Whether `attribute` is in the column `name` of the announcements of external routers.
+    fn is_announced(&self, attribute: &Attribute, name: &str) -> bool {
+        let has_external = self.program.attributes.iter().any(|own| own.source == AttributeSource::ClosedSession);
+        has_external && attribute.scope == Scope::Origin && ["as_path", "communities"].contains(&name)
     }
 
     fn intern_symbol(&mut self, text: &str) -> u32 {

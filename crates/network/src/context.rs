@@ -1,8 +1,8 @@
 //! The inputs of the reference evaluator, read from a network.
 
-use crate::{ArcId, Bindings, Network, Origination};
+use crate::{ArcId, Bindings, Network, Origination, ReceiveContext};
 use ipnet::IpNet;
-use metaroute_policy::{Context, Operand, PrefixListId, Program, Value};
+use metaroute_policy::{Context, Operand, PrefixListId, Program, Prohibition, Value, Weight};
 
 /// The context of an extension over `arc`. `bindings` is `network.bind(program)`.
 #[derive(Clone, Copy)]
@@ -36,6 +36,24 @@ impl Context for ArcContext<'_> {
 
     fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
         self.program.prefix_lists[list].authorizes(&self.prefix, asn)
+    }
+
+    fn complete_extension(&self, mut weight: Weight) -> Result<Weight, Prohibition> {
+        if let Some(bound) = self.bindings.find_session_overlay().filter(|_| self.network.is_session(self.arc)) {
+            let span = self.program.components[bound.overlay.distance].span;
+            bound.set_distance(self.network.get_receiver(self.arc), &mut weight).ok_or(Prohibition { span })?;
+        }
+        if let Some(bound) = self.bindings.find_eliminating_overlay()
+            && let Some(within) = bound.overlay.within.filter(|_| bound.is_external(self.network.get_sender(self.arc)))
+            && let Some(destination) = self.network.find_destination(&self.prefix)
+        {
+            let extend = |weight: &Weight, context: &ReceiveContext| self.program.extend(weight, context);
+            if self.network.find_eliminated_arcs((self.program, self.bindings), destination, extend).contains(&self.arc)
+            {
+                return Err(Prohibition { span: self.program.components[within.med].span });
+            }
+        }
+        Ok(weight)
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::schema::MAX_MBPS;
 use ipnet::IpNet;
 use metaroute_csv::CsvProblem;
+use metaroute_policy::{REFLECTION_HAZARD, REFLECTION_REPAIRS};
 use std::{fmt, io, path::PathBuf};
 
 /// A file that cannot be read, written or understood.
@@ -73,8 +74,8 @@ pub enum Problem {
     SimilarColumn { column: String, expected: String },
     #[error("{column} has both {:?} and {:?}, which are different values unless the policy declares an enum", values[0], values[1])]
     SimilarValues { column: String, values: [String; 2] },
-    #[error("demands are read only from demands.csv; rename this file, or move it out of the directory")]
-    SimilarFileName,
+    #[error("{} are read only from {file}; rename this file, or move it out of the directory", file.trim_end_matches(".csv"))]
+    SimilarFileName { file: &'static str },
     #[error("no column {column:?}; the attribute columns are [{columns}]")]
     UnknownColumn { column: String, columns: String },
     #[error("{attribute} has no value, and the policy does not declare it optional")]
@@ -92,6 +93,20 @@ pub enum Problem {
     DeepHierarchy,
     #[error("{attribute} is {value} for {subject}, but `hierarchy` may not settle unless it is {requirement}")]
     OutsideBand { attribute: String, value: u64, subject: String, requirement: String },
+    #[error("role {0:?} is not client, reflector or peer")]
+    InvalidRole(String),
+    #[error("these routers already have a session, on line {first_line}")]
+    DuplicateSession { first_line: u32 },
+    #[error("the policy has no `overlay`, so these sessions would have no effect")]
+    NoOverlay,
+    #[error("{0:?} is an external router; its sessions are its rows of links.csv")]
+    ExternalSession(String),
+    #[error(
+        "`overlay` supports `advertise = all` and `minimal` only in a full mesh; list every pair as peers, or remove this file"
+    )]
+    NoFullMesh,
+    #[error("{reflector:?} reflects for {client:?}, but {REFLECTION_HAZARD}. To prevent that, {REFLECTION_REPAIRS}")]
+    UnsafeReflector { reflector: String, client: String },
     #[error("unknown event {0:?}; the events are {names}", names = crate::event::list_event_names())]
     UnknownEvent(String),
     #[error("invalid event {text:?}: expected `{usage}`")]

@@ -107,7 +107,7 @@ impl Network {
     /// Adds the events for the links between the ends of `arc`, if it is the first of them.
     fn push_link_events(&self, arc: ArcId, events: &mut Vec<Event>) {
         let ends = [self.get_receiver(arc), self.get_sender(arc)];
-        let parallel_arcs = self.find_arcs(ends[0], ends[1]);
+        let parallel_arcs = self.find_physical_arcs(ends[0], ends[1]);
         if parallel_arcs[0] != arc {
             return;
         }

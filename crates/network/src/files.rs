@@ -8,7 +8,7 @@ use crate::near_misses::is_near_miss;
 use crate::network::Faults;
 use crate::overlay::Overlay;
 use crate::routers::Routers;
-use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
+use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SESSIONS_FILE};
 use crate::text::{normalize_file, read_text};
 use crate::{DEMANDS_FILE, Network, NetworkError, Problem};
 use metaroute_policy::SourceText;
@@ -27,13 +27,20 @@ pub struct NetworkFiles<T = String> {
     pub links: T,
     pub destinations: T,
     pub demands: Option<T>,
+    pub sessions: Option<T>,
 }
 
 impl<T> NetworkFiles<T> {
     pub fn try_map_texts<U, E>(self, mut convert: impl FnMut(T) -> Result<U, E>) -> Result<NetworkFiles<U>, E> {
         let [routers, links, destinations] = [self.routers, self.links, self.destinations].map(&mut convert);
-        let demands = self.demands.map(convert).transpose()?;
-        Ok(NetworkFiles { routers: routers?, links: links?, destinations: destinations?, demands })
+        let [demands, sessions] = [self.demands, self.sessions].map(|text| text.map(&mut convert).transpose());
+        Ok(NetworkFiles {
+            routers: routers?,
+            links: links?,
+            destinations: destinations?,
+            demands: demands?,
+            sessions: sessions?,
+        })
     }
 
     pub fn map_texts<U>(self, mut convert: impl FnMut(T) -> U) -> NetworkFiles<U> {
@@ -42,7 +49,7 @@ impl<T> NetworkFiles<T> {
     }
 
     pub fn list_texts(&self) -> impl Iterator<Item = &T> {
-        [&self.routers, &self.links, &self.destinations].into_iter().chain(&self.demands)
+        [&self.routers, &self.links, &self.destinations].into_iter().chain(&self.demands).chain(&self.sessions)
     }
 }
 
@@ -59,7 +66,8 @@ impl NetworkFiles {
             routers: read_file(ROUTERS_FILE)?,
             links: read_file(LINKS_FILE)?,
             destinations: read_file(DESTINATIONS_FILE)?,
-            demands: read_demands(directory)?,
+            demands: read_optional_file(directory, DEMANDS_FILE)?,
+            sessions: read_optional_file(directory, SESSIONS_FILE)?,
         })
     }
 
@@ -73,7 +81,11 @@ impl NetworkFiles {
     pub fn list_files(&self) -> Vec<(&'static str, &str)> {
         let required =
             [(ROUTERS_FILE, &*self.routers), (LINKS_FILE, &self.links), (DESTINATIONS_FILE, &self.destinations)];
-        required.into_iter().chain(self.demands.as_deref().map(|text| (DEMANDS_FILE, text))).collect()
+        let optional = [(DEMANDS_FILE, &self.demands), (SESSIONS_FILE, &self.sessions)];
+        required
+            .into_iter()
+            .chain(optional.into_iter().filter_map(|(name, text)| Some((name, text.as_deref()?))))
+            .collect()
     }
 
     /// Releases up to 0.5.0 wrote a note that resembles rows without quoting the other cells of its row. If the files are
@@ -89,7 +101,13 @@ impl NetworkFiles {
 
     /// Parses and validates the texts.
     pub fn parse(&self) -> Result<Network, NetworkError> {
-        Network::from_csv(&self.routers, &self.links, &self.destinations)?.with_demands(self.demands.as_deref())
+        let load_destinations = |routers: &Routers| parse_destination_file(&self.destinations, routers);
+        Network::from_routers(
+            parse_routers(&self.routers)?,
+            (&self.links, self.sessions.as_deref()),
+            load_destinations,
+        )?
+        .with_demands(self.demands.as_deref())
     }
 }
 
@@ -115,8 +133,11 @@ impl Network {
             || (read_file(ROUTERS_FILE).and_then(|text| parse_routers(&text)), read_file(LINKS_FILE)),
         );
         let (routers, links, destinations) = (routers?, links?, destinations?);
-        Self::from_routers(routers, &links, |routers| parse_destination_file(&destinations, routers))?
-            .with_demands(read_demands(directory)?.as_deref())
+        let sessions = read_optional_file(directory, SESSIONS_FILE)?;
+        Self::from_routers(routers, (&links, sessions.as_deref()), |routers| {
+            parse_destination_file(&destinations, routers)
+        })?
+        .with_demands(read_optional_file(directory, DEMANDS_FILE)?.as_deref())
     }
 
     /// Yields the warnings about rows with two valid readings, and about misspelled names. A stored network has none.
@@ -128,16 +149,18 @@ impl Network {
 
     /// Parses the texts of the three files.
     pub fn from_csv(routers: &str, links: &str, destinations: &str) -> Result<Self, NetworkError> {
-        Self::from_routers(parse_routers(routers)?, links, |routers| parse_destination_file(destinations, routers))
+        Self::from_routers(parse_routers(routers)?, (links, None), |routers| {
+            parse_destination_file(destinations, routers)
+        })
     }
 
     pub(crate) fn from_routers(
         routers: Routers,
-        links: &str,
+        (links, sessions): (&str, Option<&str>),
         load_destinations: impl FnOnce(&Routers) -> Result<DestinationTables, NetworkError> + Send,
     ) -> Result<Self, NetworkError> {
         let (links, destinations) =
-            rayon::join(|| parse_links(&normalize_file(links), &routers), || load_destinations(&routers));
+            rayon::join(|| parse_links(&normalize_file(links), sessions, &routers), || load_destinations(&routers));
         let (graph, arcs) = links?;
         let (prefixes, origins) = destinations?;
         routers.check_total_row(|router| !graph.get_incoming_arcs(router).is_empty())?;
@@ -160,20 +183,20 @@ impl Network {
     }
 }
 
-/// A symbolic link whose target is missing is an error, not a network without demands.
-fn read_demands(directory: &Path) -> Result<Option<String>, NetworkError> {
-    let path = directory.join(DEMANDS_FILE);
+/// A symbolic link whose target is missing is an error, not a network without that file.
+fn read_optional_file(directory: &Path, expected: &'static str) -> Result<Option<String>, NetworkError> {
+    let path = directory.join(expected);
     if path.symlink_metadata().is_ok() {
         return read_text(&path).map(Some);
     }
     let mut paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
     let is_misspelled = |path: &PathBuf| {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        name.to_lowercase().ends_with(".csv") && is_near_miss(&name, DEMANDS_FILE)
+        name.to_lowercase().ends_with(".csv") && is_near_miss(&name, expected)
     };
     paths
         .find(is_misspelled)
-        .map_or(Ok(None), |path| Err(Problem::SimilarFileName.locate(&path.to_string_lossy(), None)))
+        .map_or(Ok(None), |path| Err(Problem::SimilarFileName { file: expected }.locate(&path.to_string_lossy(), None)))
 }
 
 type DestinationTables = (Overlay<PrefixTable>, Overlay<OriginTable>);

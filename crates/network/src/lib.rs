@@ -15,11 +15,13 @@
 mod apply_event;
 mod attributes;
 mod bindings;
+mod bound_overlay;
 mod context;
 mod csv_file;
 mod declaration;
 mod demands;
 mod destinations;
+mod elimination;
 mod error;
 mod event;
 mod event_script;
@@ -28,7 +30,9 @@ mod files;
 mod generate;
 mod hash;
 mod hierarchy;
+mod ibgp_sessions;
 mod id;
+mod igp;
 mod interner;
 mod link_ids;
 mod links;
@@ -46,24 +50,30 @@ mod tables;
 mod text;
 
 pub use bindings::Bindings;
+pub use bound_overlay::BoundOverlay;
 pub use context::{ArcContext, OriginContext};
 pub use csv_file::{TableRow, parse_table, quote_ambiguous_file};
 pub use declaration::parse_integer;
 pub use demands::{Demand, Demands, Rate, format_target, to_mbps};
 pub use destinations::Origination;
+pub use elimination::ReceiveContext;
 pub use error::{Location, NetworkError, Problem};
 pub use event::Event;
 pub use event_script::{EventScript, Phase, ScriptLine, ScriptLineKind};
 pub use files::{NetworkFiles, write_files};
 pub use generate::{GeneratedNetwork, GeneratorError, GeneratorOptions, generate_network};
 pub use hash::hash_text;
+pub use ibgp_sessions::SessionRole;
+pub use igp::{ExitTree, Igp};
 pub use link_ids::{ArcId, LinkId};
 pub use links::mirror_relation;
 pub use network::Network;
 pub use parts::NetworkPart;
 pub use prefix::parse_prefix;
 pub use routers::is_total_label;
-pub use schema::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SRLG_COLUMN, split_risk_groups};
+pub use schema::{
+    DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SESSIONS_FILE, SRLG_COLUMN, split_risk_groups,
+};
 pub use tables::{InventoryRow, Table};
 pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
 

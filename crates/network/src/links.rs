@@ -3,9 +3,11 @@
 use crate::attributes::Attributes;
 use crate::csv_file::{Chunk, CsvFile, Row};
 use crate::hash::hash_next_hop;
+use crate::ibgp_sessions::append_sessions;
 use crate::routers::Routers;
 use crate::schema::CAPACITY_COLUMN;
 use crate::schema::LINKS_FILE;
+use crate::text::normalize_file;
 use crate::{ArcId, NetworkError, Problem, ProfileId, RouterId};
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -106,7 +108,11 @@ fn pair_link_columns(file: &CsvFile) -> Result<Vec<LinkColumn>, NetworkError> {
     Ok(forward.cloned().map(pair_column).collect())
 }
 
-pub(crate) fn parse_links(text: &str, routers: &Routers) -> Result<(Graph, ArcAttributes), NetworkError> {
+pub(crate) fn parse_links(
+    text: &str,
+    sessions: Option<&str>,
+    routers: &Routers,
+) -> Result<(Graph, ArcAttributes), NetworkError> {
     let file = CsvFile::open(LINKS_FILE, text, &["router", "neighbor"]).map_err(|error| {
         let is_netbox_export = text.lines().next().is_some_and(|line| line.contains("Termination A"));
         if is_netbox_export { Problem::NetboxExport.locate(LINKS_FILE, 1) } else { error }
@@ -124,7 +130,12 @@ pub(crate) fn parse_links(text: &str, routers: &Routers) -> Result<(Graph, ArcAt
         ArcAttributes { attributes, profiles: profiles.collect() }
     };
     let receivers = chunks.iter().flat_map(|(receivers, _)| receivers).copied();
-    Ok(rayon::join(|| Graph::new(routers, receivers.collect()), merge_attributes))
+    let Some(sessions) = sessions else {
+        return Ok(rayon::join(|| Graph::new(routers, receivers.collect()), merge_attributes));
+    };
+    let (mut receivers, mut arcs) = (receivers.collect(), merge_attributes());
+    append_sessions(&normalize_file(sessions), routers, &mut receivers, &mut arcs)?;
+    Ok((Graph::new(routers, receivers), arcs))
 }
 
 /// Returns the receiver and the attributes of each arc in `chunk`.

@@ -29,8 +29,12 @@ impl NetworkFiles<SourceText> {
             let reused = previous.and_then(|(_, old)| Some((old.prefixes.clone(), renumber_origins(old, routers)?)));
             reused.map_or_else(|| parse_destination_file(&self.destinations.to_text(), routers), Ok)
         };
-        let network =
-            Network::from_routers(parse_routers(&self.routers.to_text())?, &self.links.to_text(), load_destinations)?;
+        let (links, sessions) = (self.links.to_text(), self.sessions.as_ref().map(SourceText::to_text));
+        let network = Network::from_routers(
+            parse_routers(&self.routers.to_text())?,
+            (&links, sessions.as_deref()),
+            load_destinations,
+        )?;
         Ok((fingerprints, network.with_demands(self.demands.as_ref().map(SourceText::to_text).as_deref())?))
     }
 }
@@ -63,6 +67,7 @@ mod tests {
             links: "router,neighbor".to_owned(),
             destinations,
             demands: None,
+            sessions: None,
         });
         for (old, new) in itertools::iproduct!(versions.clone(), versions) {
             let previous = old.into_shared().parse_changes(None).ok();

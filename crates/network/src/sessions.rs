@@ -32,7 +32,11 @@ impl Network {
         let Some(id) = sources.position(|source| *source == AttributeSource::ClosedSession) else { return Ok(None) };
         let mut sessions = self.list_limits_below_row_counts()?;
         if !sessions.is_empty() {
-            self.count_accepted_routes(load_program(), &bindings.with_closed_sessions(id, Vec::new()), &mut sessions);
+            self.count_accepted_routes(
+                load_program(),
+                &bindings.with_closed_sessions(id, Vec::new()).without_overlay(),
+                &mut sessions,
+            );
             sessions.retain(|session| session.accepted_count > session.limit);
         }
         Ok((sessions != bindings.closed_sessions).then(|| bindings.with_closed_sessions(id, sessions)))

@@ -1,8 +1,9 @@
 //! An inventory as rows of text, for comparing, merging and writing it.
 
 use crate::attributes::Attributes;
+use crate::ibgp_sessions::{ROLE_COLUMN, SESSION_COLUMNS};
 use crate::links::mirror_value;
-use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE};
+use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SESSIONS_FILE};
 use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId, RouterId, quote_ambiguous_file};
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -87,7 +88,7 @@ impl Network {
     }
 
     /// Writes `tables`, which have the destinations of `prefixes`, together with the other destinations of this network.
-    pub fn format_tables<'a>(&'a self, tables: &[Table<'a>; 3], prefixes: &BTreeSet<IpNet>) -> NetworkFiles {
+    pub fn format_tables<'a>(&'a self, tables: &[Table<'a>; 4], prefixes: &BTreeSet<IpNet>) -> NetworkFiles {
         let [routers, links] = [&tables[0], &tables[1]].map(|table| table.format_rows(table.rows.iter()));
         let others = self.list_destinations().filter(|&destination| !prefixes.contains(&self.get_prefix(destination)));
         let other_rows =
@@ -95,7 +96,8 @@ impl Network {
         let parse_prefix = |row: &InventoryRow| row.key.split_once(' ')?.0.parse().ok();
         let rows = tables[2].rows.iter().map(|row| (parse_prefix(row), row.clone())).sorted_by_key(|pair| pair.0);
         let rows = other_rows.merge_by(rows, |left, right| left.0 < right.0).map(|pair| pair.1);
-        NetworkFiles { routers, links, destinations: tables[2].format_rows(rows), demands: None }
+        let sessions = (!tables[3].columns.is_empty()).then(|| tables[3].format_rows(tables[3].rows.iter()));
+        NetworkFiles { routers, links, destinations: tables[2].format_rows(rows), demands: None, sessions }
     }
 
     /// Returns the file name and the attribute columns of routers, links and destinations.
@@ -107,14 +109,14 @@ impl Network {
         ]
     }
 
-    /// Returns the tables of routers, of links, and of the destinations among `prefixes`: all of those would take gigabytes.
-    /// Only links keep their order.
-    pub fn to_tables(&self, prefixes: &BTreeSet<IpNet>) -> [Table<'_>; 3] {
+    /// Returns the tables of routers, of links, of the destinations among `prefixes` (all would take gigabytes), and of
+    /// sessions, which has no column if there is no such file. Only links and sessions keep their order.
+    pub fn to_tables(&self, prefixes: &BTreeSet<IpNet>) -> [Table<'_>; 4] {
         self.build_tables(|_| true, |_| true, prefixes.iter().filter_map(|prefix| self.find_destination(prefix)))
     }
 
     /// As [`Self::to_tables`], but may omit the rows of a router, a pair of routers or a prefix that are the same in `other`.
-    pub fn to_differing_tables(&self, other: &Self) -> [Table<'_>; 3] {
+    pub fn to_differing_tables(&self, other: &Self) -> [Table<'_>; 4] {
         let routers = self.routers.names.translate_ids(&other.routers.names);
         let has_same_router = compare_profiles(&self.routers.attributes, &other.routers.attributes);
         let is_router_changed = |router: RouterId| {
@@ -173,7 +175,7 @@ impl Network {
         has_router: impl Fn(RouterId) -> bool,
         has_link: impl Fn(ArcId) -> bool,
         destinations: impl Iterator<Item = DestinationId>,
-    ) -> [Table<'_>; 3] {
+    ) -> [Table<'_>; 4] {
         let (routers, arcs, origins) = (&self.routers.attributes, &self.arcs.attributes, &self.origins.attributes);
         let router_rows =
             self.list_routers().zip(&self.routers.profiles).filter(|&(router, _)| has_router(router)).map(
@@ -182,22 +184,32 @@ impl Network {
                 },
             );
         let links = (0..).step_by(2).map(ArcId).zip(self.arcs.profiles.iter().tuples());
+        let format_key =
+            |arc| [self.get_receiver(arc), self.get_sender(arc)].map(|router| self.get_router_name(router)).join(" ");
+        let session_rows = self.list_sessions().filter(|&(arc, _)| has_link(arc)).map(|(arc, role)| {
+            InventoryRow::new(format_key(arc), [(SESSION_COLUMNS[2].into(), role.as_str())].into_iter())
+        });
+        let links = links.take(self.count_physical_links());
         let link_rows = links.filter(|&(arc, _)| has_link(arc)).map(|(arc, (&forward, &reverse))| {
-            let key =
-                [self.get_receiver(arc), self.get_sender(arc)].map(|router| self.get_router_name(router)).join(" ");
             let reverse_cells = list_cells(arcs, forward)
                 .zip(list_cells(arcs, reverse))
                 .filter(|((column, forward), (_, reverse))| {
                     mirror_value(column, forward).is_ok_and(|value| value != *reverse)
                 })
                 .map(|(_, (column, reverse))| (format!("reverse_{column}").into(), reverse));
-            InventoryRow::new(key, list_cells(arcs, forward).chain(reverse_cells))
+            InventoryRow::new(format_key(arc), list_cells(arcs, forward).chain(reverse_cells))
         });
         let origin_rows = destinations.flat_map(|destination| self.list_origin_rows(destination));
         [
             create_table(ROUTERS_FILE, &["name"], routers, router_rows.collect()),
             create_table(LINKS_FILE, &["router", "neighbor"], arcs, link_rows.collect()),
             create_table(DESTINATIONS_FILE, &["prefix", "router"], origins, origin_rows.collect()),
+            Table {
+                file: SESSIONS_FILE,
+                key_columns: &SESSION_COLUMNS[..2],
+                columns: self.has_sessions_file().then_some(SESSION_COLUMNS[2]).into_iter().collect(),
+                rows: session_rows.collect(),
+            },
         ]
     }
 }
@@ -219,7 +231,12 @@ fn create_table<'a>(
     attributes: &'a Attributes,
     rows: Vec<InventoryRow<'a>>,
 ) -> Table<'a> {
-    let columns = attributes.columns().iter().map(String::as_str).filter(|name| !key_columns.contains(name)).collect();
+    let columns = attributes
+        .columns()
+        .iter()
+        .map(String::as_str)
+        .filter(|name| !key_columns.contains(name) && *name != ROLE_COLUMN)
+        .collect();
     Table { file, key_columns, columns, rows }
 }
 

@@ -122,8 +122,11 @@ impl<'a> Protocol<'a> {
         self.received[arc.index()] = self.routes[self.rules.network.get_sender(arc).index()].clone();
     }
 
-    /// The offers on the other arcs matter only if the next hop's offer has become worse.
+    /// The offers on the other arcs matter only if the next hop's offer has become worse, or the order is partial.
     fn handle_updates(&mut self, router: RouterId, arcs: &[ArcId]) {
+        if self.rules.find_partial_order().is_some() {
+            return self.reselect_route(router);
+        }
         let selected = self.routes[router.index()].as_deref();
         let offers = arcs.iter().filter_map(|&arc| self.rules.extend_route(arc, &self.received[arc.index()]));
         match self.rules.find_best_route(selected, offers) {

@@ -9,7 +9,7 @@ use metaroute_policy::Weight;
 /// A selection or an advertisement. `None` is a prohibited destination, or a withdrawal.
 pub(crate) type RouteEntry = Option<Rc<Route>>;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Route {
     pub(crate) router: RouterId,
     pub(crate) weight: Weight,

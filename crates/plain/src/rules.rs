@@ -1,11 +1,12 @@
 //! The candidates of a router for one destination, and their order.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::rc::Rc;
 
 use metaroute_engine::{Model, Selection};
 use metaroute_network::{ArcContext, ArcId, Bindings, DestinationId, Network, OriginContext, RouterId};
-use metaroute_policy::Program;
+use metaroute_policy::{Program, Within};
 
 use crate::route::{Route, RouteEntry};
 use crate::versions::{Upgrade, Version};
@@ -64,10 +65,16 @@ impl<'a> Rules<'a> {
 
     /// Orders two routes of one router, best first.
     pub(crate) fn compare_routes(&self, left: &Route, right: &Route) -> Ordering {
-        self.get_version(left.router)
-            .program
-            .compare(&left.weight, &right.weight)
-            .then_with(|| left.get_tie_break().cmp(&right.get_tie_break()))
+        let (program, mut right_weight) = (self.get_version(left.router).program, Cow::Borrowed(&right.weight));
+        if let Some(Within { med, .. }) = self.find_partial_order() {
+            right_weight.to_mut().0[med].clone_from(&left.weight.0[med]);
+        }
+        program.compare(&left.weight, &right_weight).then_with(|| left.get_tie_break().cmp(&right.get_tie_break()))
+    }
+
+    /// Returns the `within` that each router applies to its own candidates, which only a rejected policy has.
+    pub(crate) fn find_partial_order(&self) -> Option<Within> {
+        self.bindings.find_session_overlay()?.overlay.within
     }
 
     /// Returns the best candidate of `router`, given the advertisement on each of its incoming arcs.
@@ -78,7 +85,13 @@ impl<'a> Rules<'a> {
     ) -> Option<Route> {
         let arcs = self.network.get_incoming_arcs(router).iter();
         let offers = arcs.filter_map(|&arc| self.extend_route(arc, get_advertisement(arc)));
-        self.find_best_route(None, self.originate_route(router).into_iter().chain(offers))
+        let candidates = self.originate_route(router).into_iter().chain(offers);
+        let Some(within) = self.find_partial_order() else { return self.find_best_route(None, candidates) };
+        let candidates: Vec<_> = candidates.filter(|route| !route.has_loop()).collect();
+        let is_minimal = |route: &&Route| {
+            !candidates.iter().any(|other| within.eliminates(self.program, &other.weight, &route.weight))
+        };
+        self.find_best_route(None, candidates.iter().filter(is_minimal).cloned())
     }
 
     /// Returns the best of the loop-free `candidates` that are not worse than `incumbent`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use itertools::Itertools;
-use metaroute_network::RouterId;
+use metaroute_network::{RouterId, SessionRole};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -119,9 +119,22 @@ impl DisputeWheel {
         let segments = pivots.iter().circular_tuple_windows().flat_map(|(&pivot, &next_pivot)| {
             cycle.get_best_route(pivot).iterate_path().take_while(move |route| route.router != next_pivot)
         });
-        let rim = (segments.unique_by(|route| route.router))
-            .map(|route| cycle.describe_router(rules, route, pivots.contains(&route.router)))
-            .collect_vec();
+        let is_reflector = |&router: &RouterId| {
+            let mut arcs = rules.network.get_incoming_arcs(router).iter();
+            arcs.any(|&arc| rules.network.find_session_role(arc) == Some(SessionRole::Client))
+        };
+        let rim = match rules.find_partial_order() {
+            // The route that drives a router from its choice need not be one that it selects, so there are no pivots.
+            Some(_) => cycle
+                .0
+                .keys()
+                .filter(|router| is_reflector(router))
+                .map(|&router| cycle.describe_router(rules, cycle.get_best_route(router), false))
+                .collect_vec(),
+            None => (segments.unique_by(|route| route.router))
+                .map(|route| cycle.describe_router(rules, route, pivots.contains(&route.router)))
+                .collect_vec(),
+        };
         let routers = rim.iter().map(|entry| entry.router.clone()).collect();
         Self { prefix: rules.network.get_prefix(rules.destination).to_string(), routers, rim, period }
     }
@@ -137,11 +150,11 @@ impl fmt::Display for DisputeWheel {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let interval = if self.period == 1 { "round".to_owned() } else { format!("{} rounds", self.period) };
         writeln!(formatter, "{} oscillates: its routes repeat every {interval}.", self.prefix)?;
-        write!(
-            formatter,
-            "Dispute wheel of {} routers; each pivot prefers its route through the next pivot:",
-            self.rim.len()
-        )?;
+        let rule = match self.rim.iter().any(|entry| entry.is_pivot) {
+            true => "each pivot prefers its route through the next pivot",
+            false => "a MED eliminates a route at one, which changes what the other advertises",
+        };
+        write!(formatter, "Dispute wheel of {} routers; {rule}:", self.rim.len())?;
         for RimRouter { router, is_pivot, preferred, alternative } in &self.rim {
             let role = if *is_pivot { "pivot" } else { "relay" };
             let alternative = alternative.as_ref().map_or("prohibited".to_owned(), RimRoute::to_string);

@@ -51,7 +51,7 @@ fn routes_follow_edits_and_events_that_close_and_open_sessions() {
             }
             let model = simulation.model().derive(policy.clone(), network.clone()).unwrap();
             closed_by_edit_count +=
-                u32::from(is_edit && !model.bindings().has_same_closed_sessions(simulation.model().bindings()));
+                u32::from(is_edit && !model.bindings().has_same_derived_values(simulation.model().bindings()));
             simulation = simulation.apply_model(model.into(), &Vec::from_iter(network.list_destinations()), &progress);
         }
     });

@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use crate::{
     Action, Boundary, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Condition, Denial, Hierarchy,
-    Multipath, Operand, Operation, Span, Value,
+    Multipath, Operand, Operation, OverlayRules, Span, Value,
 };
 
 /// A type-checked algebra expression.
@@ -54,6 +54,10 @@ pub enum AlgebraKind {
     /// The children are the generated stage, the policy's algebra with its rules for internal links, and the generated
     /// components that follow it. It is the root.
     Boundary(Arc<Boundary>),
+    /// The children are `OUTER`, the number of iBGP sessions, the IGP and further generated components.
+    Overlay(OverlayRules),
+    /// One child. Its overlay has the [`crate::Within`].
+    Within,
     /// The first component is the ranked `selector`, whose i-th value makes the i-th child active.
     /// The components of the other children hold [`Component::get_best_value`].
     Union {
@@ -74,6 +78,8 @@ impl Algebra {
             AlgebraKind::Union { .. } => "union",
             AlgebraKind::Hierarchy { .. } => "hierarchy",
             AlgebraKind::Boundary(_) => "external",
+            AlgebraKind::Overlay(_) => "overlay",
+            AlgebraKind::Within => "within",
         }
     }
 
@@ -121,13 +127,18 @@ impl Algebra {
             AlgebraKind::Base { component, .. } | AlgebraKind::Optional { component, .. } => {
                 return (vec![component.clone()], Vec::new());
             }
-            AlgebraKind::Lex | AlgebraKind::Multipath(_) => {}
+            AlgebraKind::Lex | AlgebraKind::Within | AlgebraKind::Multipath(_) => {}
             AlgebraKind::Boundary(boundary) => {
                 let (components, denials) = &mut parts[1];
                 boundary.apply_to_operand(components, denials)
             }
             AlgebraKind::Filter { denials } | AlgebraKind::Hierarchy { denials, .. } => {
                 parts.push((Vec::new(), denials.to_vec()))
+            }
+            AlgebraKind::Overlay(rules) => {
+                let distance = &mut parts[2].0[0];
+                distance.extend = rules.lower_distance(distance.extend.clone());
+                parts.push((Vec::new(), rules.build_denials()))
             }
             AlgebraKind::Scoped { condition } => {
                 for outer in &mut parts[0].0 {

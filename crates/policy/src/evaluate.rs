@@ -27,6 +27,11 @@ pub trait Context {
     fn find_arm<'a>(&self, arms: &'a [(Value, Action)], value: Value) -> Option<&'a Action> {
         arms.iter().find(|(pattern, _)| *pattern == value).map(|(_, arm)| arm)
     }
+
+    /// Returns the extended `weight` with the part of an [`crate::Overlay`] that only a network knows.
+    fn complete_extension(&self, weight: Weight) -> Result<Weight, Prohibition> {
+        Ok(weight)
+    }
 }
 
 /// The result of an origination or extension that yields no route.
@@ -63,7 +68,7 @@ impl Program {
             return Err(Prohibition { span: denial.span });
         }
         let values = (0..self.components.len()).map(|id| Ok(self.extend_component(id, weight, context)?.0));
-        values.collect::<Result<_, _>>().map(Weight)
+        context.complete_extension(Weight(values.collect::<Result<_, _>>()?))
     }
 
     /// Extends one component, ignoring denials. Also returns the span of the operation that ran; of several,

@@ -102,6 +102,10 @@ impl<C: Context> Context for (&GuardIndex, &C) {
         indexes.get(&value).map(|&index| &arms[index].1)
     }
 
+    fn complete_extension(&self, weight: Weight) -> Result<Weight, Prohibition> {
+        self.1.complete_extension(weight)
+    }
+
     fn select_rules(&self, first_condition: &Condition) -> Option<RuleIndexes> {
         let list = self.0.lists.get(&std::ptr::from_ref(first_condition).addr())?;
         (list.index.get().is_some() || list.scan_count.fetch_add(1, Ordering::Relaxed) >= MAX_SCAN_COUNT)

@@ -53,6 +53,7 @@ mod load;
 mod member_pattern;
 pub mod memo;
 mod mixed;
+mod overlay;
 mod panics;
 mod parallel;
 mod parsed_files;
@@ -88,6 +89,10 @@ pub use guard_index::GuardIndex;
 pub use hierarchy::{Hierarchy, LEVEL_COUNT, PreferenceColumn, Relation};
 pub use load::{LoadError, read_source_file};
 pub use member_pattern::{CommunityRange, MemberPattern};
+pub use overlay::{
+    EXIT_NAME, LinkRole, MAX_EXIT, MED_HAZARD, MED_REPAIRS, Metric, Overlay, OverlayRules, REFLECTION_HAZARD,
+    REFLECTION_REPAIRS, Within,
+};
 pub use panics::{Panicked, catch_panic, is_panic_caught, set_panic_caught};
 pub use parallel::initialize_global_pool;
 pub use prefix_list::{ListKey, NamedEntries, PrefixIndex, PrefixList, PrefixRange};

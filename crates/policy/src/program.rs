@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hierarchy, MemberPattern, PrefixList, Span};
+use crate::{Hierarchy, MemberPattern, Overlay, PrefixList, Span};
 
 /// An integer, an index into the symbol table (enum values and symbols), or [`ABSENT`].
 pub type Value = u64;
@@ -118,6 +118,10 @@ pub enum AttributeSource {
     /// 1 in both directions of a session on which `receive` accepts more routes than its `max_prefixes`, and otherwise 0.
     /// Unlike any other, it depends on the rules.
     ClosedSession,
+    /// The index of the router in the order of names.
+    RouterIndex,
+    /// The [`crate::LinkRole`] in `overlay`. `is_external` reads only `router`.
+    LinkRole { overlay: Overlay, is_external: Condition },
 }
 
 impl Attribute {
@@ -144,7 +148,7 @@ impl Attribute {
         match &self.source {
             AttributeSource::Cell => Some(&self.name),
             AttributeSource::Item { column, index, .. } => (*index == 0).then_some(column),
-            AttributeSource::Level { .. } | AttributeSource::Reversed(_) | AttributeSource::ClosedSession => None,
+            _ => None,
         }
     }
 }
@@ -323,7 +327,7 @@ pub enum Operation {
 }
 
 /// A predicate on the attributes, the prefix and the route before extension.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Condition {
     Constant(bool),
     Not(Arc<Condition>),

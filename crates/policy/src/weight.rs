@@ -103,11 +103,9 @@ impl Program {
 
     /// The first component on which the weights do not tie, other than a generated one that changes no selection.
     pub fn find_deciding_component(&self, left: &Weight, right: &Weight) -> Option<ComponentId> {
-        let mut written = self
-            .components
-            .iter()
-            .enumerate()
-            .filter(|(_, component)| !component.is_generated || component.name == crate::boundary::STAGE_NAME);
+        let mut written = self.components.iter().enumerate().filter(|(_, component)| {
+            !component.is_generated || [crate::STAGE_NAME, crate::EXIT_NAME].contains(&&*component.name)
+        });
         written.find(|&(id, component)| component.compare_values(&left.0[id], &right.0[id]).is_ne()).map(|(id, _)| id)
     }
 }

@@ -16,11 +16,18 @@ pub(crate) fn derive_effect(program: &Program, algebra: &Algebra) -> Effect {
     let mut operands = algebra.children.iter().map(|child| derive_effect(program, child));
     match &algebra.kind {
         AlgebraKind::Base { component, .. } | AlgebraKind::Optional { component, .. } => summarize(&component.extend),
-        AlgebraKind::Lex | AlgebraKind::Multipath(_) | AlgebraKind::Filter { .. } | AlgebraKind::Hierarchy { .. } => {
+        AlgebraKind::Lex
+        | AlgebraKind::Within
+        | AlgebraKind::Multipath(_)
+        | AlgebraKind::Filter { .. }
+        | AlgebraKind::Hierarchy { .. } => {
             operands.find(|&effect| effect != Effect::NeverImproves).unwrap_or(Effect::NeverImproves)
         }
         // The stage worsens on each session, and is kept on each other link.
         AlgebraKind::Boundary(_) => derive_effect(program, &algebra.children[1]),
+        // Its operands keep a route, or lengthen it on a physical link. On a session, the route has crossed one more.
+        AlgebraKind::Overlay(rules) if rules.ranks_reflections_first || program.forbids_reflectors() => Effect::Worsens,
+        AlgebraKind::Overlay(_) => Effect::MayImprove,
         AlgebraKind::Scoped { .. } => match operands.next_tuple() {
             Some((Effect::Worsens, inner)) => inner,
             _ => Effect::MayImprove,

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use metaroute_policy::{
-    ABSENT, AttributeSource, ComponentId, ComponentKind, ComponentValue, Diagnostic, Domain, Operand, Policy, Program,
-    Span, Value, Weight,
+    ABSENT, Algebra, AlgebraKind, AttributeSource, ComponentId, ComponentKind, ComponentValue, Diagnostic, Domain,
+    MED_HAZARD, MED_REPAIRS, Operand, Policy, Program, REFLECTION_HAZARD, REFLECTION_REPAIRS, Span, Value, Weight,
 };
 
 use crate::hierarchy::Bands;
@@ -55,6 +55,14 @@ impl Rejection {
             return Self::from_wrong_band(policy, &bands, violation, &after);
         }
         let improved = program.find_deciding_component(before, &after);
+        if let Some(overlay) = policy.algebra.find_overlay() {
+            let diagnostic = describe_unsafe_overlay(policy, overlay);
+            return Self {
+                diagnostic,
+                witness: Some(build_witness(program, violation, &after, improved)),
+                repair: None,
+            };
+        }
         let culprit = find_culprit(policy, violation, improved.unwrap_or(program.components.len() - 1));
         let symbols = name_symbols(program, violation);
         let describe_improvement = |id: ComponentId| {
@@ -136,6 +144,25 @@ impl Rejection {
             .with_note(describe_witness(&witness))
             .with_help("keep each preference within its band, or change `customers_above`");
         Self { diagnostic, witness: Some(witness), repair: None }
+    }
+}
+
+/// The type checker leaves an overlay two ways to fail: a MED that is not advertised, and reflectors.
+fn describe_unsafe_overlay(policy: &Policy, overlay: &Algebra) -> Diagnostic {
+    match overlay.list_nodes().into_iter().find(|node| matches!(node.kind, AlgebraKind::Within)) {
+        Some(node) => Diagnostic::error(
+            node.span,
+            format!("`{}` may not settle if routers advertise only their best route", policy.name),
+        )
+        .with_label("this is no total order")
+        .with_note(MED_HAZARD)
+        .with_help(MED_REPAIRS),
+        None => {
+            Diagnostic::error(overlay.span, format!("`{}` may not settle on a network with reflectors", policy.name))
+                .with_label("a reflected route can rank better than it does at the reflector")
+                .with_note(REFLECTION_HAZARD)
+                .with_help(REFLECTION_REPAIRS)
+        }
     }
 }
 

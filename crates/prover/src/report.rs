@@ -103,6 +103,8 @@ pub struct CheckReport {
     pub diagnostics: Vec<DiagnosticReport>,
 }
 
+const NO_REFLECTION: &str = "no router has reflected the route; a network with a reflector is refused";
+
 /// Derives the properties of `policy`, and accepts it if it is strictly monotonic.
 pub fn check(policy: &Policy) -> CheckReport {
     build_report(policy, prove(policy))
@@ -127,6 +129,7 @@ fn build_report(policy: &Policy, proof: Proof) -> CheckReport {
             .invariant
             .iter()
             .flat_map(|invariant| invariant.format_clauses(&policy.program).into_iter().chain(describe_bands(policy)))
+            .chain(policy.program.forbids_reflectors().then(|| NO_REFLECTION.to_owned()))
             .collect(),
         reason: error.map(|error| error.message.clone()),
         culprit: error.map(|error| policy.sources.locate_span(error.span)),

@@ -40,6 +40,8 @@ pub enum FindingKind {
     Overload,
     /// A router name or symbol that nothing in the network has.
     UnknownName,
+    /// Packets that were delivered, and now circle between routers.
+    Loop,
 }
 
 /// `FINDING [from ROUTERS] [to PREFIXES]`. It is serialized as that text.

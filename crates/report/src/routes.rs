@@ -82,6 +82,8 @@ pub enum PacketOutcome {
     Discarded,
     /// It ends at a router that has no match, or at an origination of its own prefix that is not its owner's.
     Dropped,
+    /// It returns to a router. Only an explanation tells this from `dropped`.
+    Looping,
 }
 
 /// The longest destination that contains a packet's address and that `router` has a route to.

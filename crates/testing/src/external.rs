@@ -78,6 +78,7 @@ pub fn generate_external_network(rng: &mut TestRng) -> NetworkFiles {
         links: "router,neighbor,relation,cost,reverse_cost,max_prefixes\n".to_owned(),
         destinations: "prefix,router,as_path,communities,med\n10.0.0.0/24,r0,,,\n".to_owned(),
         demands: None,
+        sessions: None,
     };
     let internal_count = rng.random_range(2..8);
     for router in 0..internal_count + rng.random_range(2..7) {

@@ -54,6 +54,7 @@ pub fn generate_hierarchy_network(rng: &mut TestRng, router_count: usize) -> Net
         links: "router,neighbor,relation,metric,preference,reverse_preference\n".to_owned(),
         destinations: "prefix,router,preference\n".to_owned(),
         demands: None,
+        sessions: None,
     };
     for (router, asn) in asns.iter().enumerate() {
         _ = writeln!(files.routers, "n{router},{asn}");

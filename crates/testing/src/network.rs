@@ -52,7 +52,13 @@ pub fn generate_network(rng: &mut TestRng, schema: &Schema, shape: NetworkShape)
         _ = writeln!(routers, "n{router}{}", generate_cells(rng, schema, Scope::Router));
     }
     let links = generate_links(rng, schema, shape);
-    NetworkFiles { routers, links, destinations: generate_destinations(rng, schema, shape), demands: None }
+    NetworkFiles {
+        routers,
+        links,
+        destinations: generate_destinations(rng, schema, shape),
+        demands: None,
+        sessions: None,
+    }
 }
 
 fn format_header(required_columns: &str, schema: &Schema, scope: Scope) -> String {

@@ -40,7 +40,7 @@ impl AlternativeGraph {
                 for &arc in network
                     .get_incoming_arcs(RouterId::from_index(sender))
                     .iter()
-                    .filter(|&&arc| network.is_arc_up(arc))
+                    .filter(|&&arc| network.is_arc_up(arc) && !network.is_session(arc))
                 {
                     let receiver = network.get_sender(arc).index();
                     let transit_triggers =

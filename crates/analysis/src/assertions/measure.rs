@@ -108,7 +108,7 @@ pub(super) fn advance_sequence(value: u64, [first, second]: Triggers) -> u64 {
 }
 
 /// Returns the value of each arc, and an error message if one has no `expected` value. That arc has `unknown`.
-fn read_arcs<T: Copy>(
+fn read_arcs<T: Copy + Default>(
     network: &Network,
     expected: &str,
     unknown: T,
@@ -116,7 +116,7 @@ fn read_arcs<T: Copy>(
 ) -> (Vec<T>, Option<String>) {
     let mut invalid_ends = None;
     let values = network.list_arcs().map(|arc| {
-        read_value(arc).unwrap_or_else(|| {
+        read_value(arc).or_else(|| network.is_session(arc).then(T::default)).unwrap_or_else(|| {
             let ends = [network.get_receiver(arc), network.get_sender(arc)];
             invalid_ends = Some(invalid_ends.map_or(ends, |lowest| ends.min(lowest)));
             unknown

@@ -140,7 +140,7 @@ fn decide_group(
     table: &RouterTable,
 ) -> Result<Vec<Outcome>, String> {
     let (network, program): (&Network, _) = (table.network, &*compiled.policy.program);
-    let bindings = &network.bind_declarations(program, None).map_err(|error| error.to_string())?;
+    let bindings = &network.bind_declarations(program, None).map_err(|error| error.to_string())?.without_overlay();
     let query_program = compiled.build_query_program(bindings.symbols());
     let mut prover = ClaimProver::new(compiled, &query_program);
     let create_context = |arc, prefix| ArcContext { program, network, bindings, arc, prefix };

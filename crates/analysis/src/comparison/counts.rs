@@ -17,6 +17,8 @@ pub(super) struct PathCounts {
     pub(super) lost: FindingCounter,
     /// The pairs whose packets are no longer delivered, other than those of `lost`.
     pub(super) dropped: FindingCounter,
+    /// The same for packets that loop, which `dropped` omits.
+    pub(super) looping: FindingCounter,
     pub(super) diverted: FindingCounter,
     pub(super) reassigned: Reassignments,
     pub(super) base_leak_count: u64,
@@ -30,6 +32,7 @@ impl PathCounts {
         self.violations.merge(other.violations);
         self.lost.merge(other.lost);
         self.dropped.merge(other.dropped);
+        self.looping.merge(other.looping);
         self.diverted.merge(other.diverted);
         self.reassigned.merge(other.reassigned);
         self.base_leak_count += other.base_leak_count;

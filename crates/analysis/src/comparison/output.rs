@@ -129,6 +129,7 @@ impl ComparisonOutput {
             mut violations,
             lost,
             dropped,
+            looping,
             mut diverted,
             reassigned,
             base_leak_count,
@@ -145,6 +146,9 @@ impl ComparisonOutput {
             }),
             dropped.list_findings(Subject::DroppedPackets, |count| {
                 format!("the change drops the packets of {}", format_pairs(count))
+            }),
+            looping.list_findings(Subject::LoopingPackets, |count| {
+                format!("the change makes the packets of {} loop", format_pairs(count))
             }),
             diverted.list_findings(Subject::DivertedPackets, |count| {
                 format!("the change diverts the packets of {} to another owner", format_pairs(count))

@@ -209,7 +209,7 @@ impl TrafficComparison<'_> {
         let Some((old, utilization)) = self.old.as_ref().filter(is_new).zip(self.new.get_utilization(arc)) else {
             return false;
         };
-        let bundle = self.network.find_arcs(self.network.get_receiver(arc), self.network.get_sender(arc));
+        let bundle = self.network.find_physical_arcs(self.network.get_receiver(arc), self.network.get_sender(arc));
         let [old_mbps, mbps] = [old, &self.new].map(|side| bundle.iter().map(|&arc| side.get_mbps(arc)).sum::<f64>());
         let [old_excess_mbps, excess_mbps] = [old, &self.new].map(|side| {
             let compute_excess = |&arc: &ArcId| {

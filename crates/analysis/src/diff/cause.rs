@@ -6,7 +6,7 @@ use super::{NEW, OLD};
 use crate::correspondence::match_arc;
 use crate::error::{AnalysisError, Result};
 use crate::path::{Path, list_names};
-use crate::replay::PathEvaluator;
+use crate::replay::{ELIMINATION_REASON, PathEvaluator};
 use crate::slice::list_origin_routers;
 use crate::{ChangeKind, DiffSample};
 use foldhash::HashMap;
@@ -23,10 +23,13 @@ enum Cause {
     MissingOrigination(usize),
     NewRouter,
     Prohibited(usize, Span),
+    Eliminated(usize),
     /// The changed policy ranks the new path better on this component.
     Ranked(ComponentId),
     /// The paths tie under the changed policy.
     Tied,
+    /// The route crosses the same sessions, but its packets take another path.
+    OtherPacketPath,
     /// Both sides permit a branch, and this one does not use it.
     MissingBranch(usize),
     Unknown,
@@ -101,8 +104,8 @@ impl CauseFinder {
         router: RouterId,
         cause: String,
     ) -> DiffSample {
-        let [old_path, new_path] =
-            [OLD, NEW].map(|side| list_names(trace.steps[0][side].as_ref(), self.get_network(side)));
+        let paths = trace.packet_paths.as_ref().unwrap_or(&trace.steps[0]);
+        let [old_path, new_path] = [OLD, NEW].map(|side| list_names(paths[side].as_ref(), self.get_network(side)));
         let router = self.get_network(NEW).get_router_name(router).to_owned();
         DiffSample { kind, prefix: trace.prefix, router, old_path, new_path, cause }
     }
@@ -119,6 +122,11 @@ impl CauseFinder {
         if let Some(side) = trace.branch_side {
             let weight = self.evaluate_other_path(1 - side, destinations[1 - side], trace.steps[0][side].as_ref()?);
             return Some(weight.err().unwrap_or(Cause::MissingBranch(1 - side)));
+        }
+        let [old_names, names] =
+            [OLD, NEW].map(|side| list_names(trace.steps[0][side].as_ref(), self.get_network(side)));
+        if trace.packet_paths.is_some() && old_names == names {
+            return Some(Cause::OtherPacketPath);
         }
         trace.steps.iter().find_map(|paths| self.find_direct_cause(destinations, paths))
     }
@@ -152,9 +160,12 @@ impl CauseFinder {
         if !list_origin_routers(network, destination).any(|router| Some(router) == origin) {
             return Err(Cause::MissingOrigination(side));
         }
-        self.evaluators[side]
-            .evaluate_path(destination, &path)
-            .map_err(|prohibition| Cause::Prohibited(side, prohibition.span))
+        self.evaluators[side].evaluate_path(destination, &path).map_err(|prohibition| {
+            match self.evaluators[side].is_elimination(prohibition) {
+                true => Cause::Eliminated(side),
+                false => Cause::Prohibited(side, prohibition.span),
+            }
+        })
     }
 
     fn find_direct_cause(&self, destinations: [DestinationId; 2], paths: &[Option<Path>; 2]) -> Option<Cause> {
@@ -192,12 +203,15 @@ fn describe_cause(cause: Cause, [base, changed]: &[Arc<PathEvaluator>; 2]) -> St
         Cause::NewRouter => "the router is new".into(),
         Cause::Prohibited(NEW, span) => format!("prohibited by {}", changed.locate_source(span)),
         Cause::Prohibited(_, span) => format!("no longer prohibited by the base policy's {}", base.locate_source(span)),
+        Cause::Eliminated(NEW) => ELIMINATION_REASON.into(),
+        Cause::Eliminated(_) => format!("no longer {ELIMINATION_REASON}"),
         Cause::Ranked(component) => {
             format!("ranked by component {}", changed.policy.program.components[component].name)
         }
         Cause::Tied => "the paths now tie, and the tie-break decides".into(),
         Cause::MissingBranch(NEW) => "the old path is no longer a branch of `multipath`".into(),
         Cause::MissingBranch(_) => "the new path ties, and is now a branch of `multipath`".into(),
+        Cause::OtherPacketPath => "the IGP path to the exit changes, or the route of a router on it".into(),
         Cause::Unknown => "another router on the path selects a different route".into(),
     }
 }

@@ -17,6 +17,8 @@ pub(crate) struct ChangeTrace {
     pub(super) prefix: IpNet,
     /// The old and the new path of the route, then those of a changed router on one of these, and so on.
     pub(super) steps: Vec<[Option<Path>; 2]>,
+    /// The old and the new path of its packets, if a route crosses an iBGP session.
+    pub(super) packet_paths: Option<[Option<Path>; 2]>,
     /// If the router selects the same neighbor: the side whose path in the only step is a branch that the other lacks.
     pub(super) branch_side: Option<usize>,
 }
@@ -59,6 +61,17 @@ impl Routes<'_> {
         self.tables[side].map_or(Selection::Prohibited, |table| table.get_selection(router))
     }
 
+    fn trace_packet_paths(&self, router: RouterId) -> [Option<Path>; 2] {
+        let routers = [self.pair.match_router(NEW, router), Some(router)];
+        [OLD, NEW].map(|side| {
+            let (network, table) = (self.pair.networks[side], self.tables[side]?);
+            let mut path = Path::trace(network, routers[side]?, |router| table.get_selection(router))?;
+            let endpoint = path.list_routers(network).next_back()?;
+            path.arcs.extend(table.follow_dead_end(endpoint));
+            Some(path)
+        })
+    }
+
     fn has_changed(&self, router: RouterId) -> bool {
         let old = self.pair.match_router(NEW, router).and_then(|router| match self.get_selection(OLD, router) {
             Selection::Learned(arc) => self.pair.match_arc(OLD, arc).map(Selection::Learned),
@@ -88,7 +101,7 @@ impl Routes<'_> {
                     Some((branch_side, arc)) if branch_side == side && Some(router) == routers[side] => {
                         Selection::Learned(arc)
                     }
-                    _ => self.get_selection(side, router),
+                    _ => self.tables[side].map_or(Selection::Prohibited, |table| table.routes().get_selection(router)),
                 })
             });
             let list_routers = |side: usize| {
@@ -100,6 +113,8 @@ impl Routes<'_> {
                 .find(|router| branch.is_none() && self.has_changed(*router) && !visited.contains(router));
             steps.push(paths);
         }
-        ChangeTrace { prefix: self.prefix, steps, branch_side: branch.map(|(side, _)| side) }
+        let has_sessions = self.pair.networks.iter().any(|network| network.has_sessions_file());
+        let packet_paths = has_sessions.then(|| self.trace_packet_paths(router));
+        ChangeTrace { prefix: self.prefix, steps, packet_paths, branch_side: branch.map(|(side, _)| side) }
     }
 }

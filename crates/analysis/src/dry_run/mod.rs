@@ -1,5 +1,6 @@
 //! The dry run: converge, audit and compare with the base, in each state of the network.
 
+mod dead_ends;
 mod external;
 mod output;
 mod validation;
@@ -14,6 +15,7 @@ use crate::replay::PathEvaluator;
 use crate::scenario::PolicyVersion;
 use crate::slice::list_base_destinations;
 use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Slice, SliceSet};
+use dead_ends::DeadEndCounts;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
 use metaroute_network::{DestinationId, EventScript, Network};
@@ -139,7 +141,9 @@ impl DryRun<'_> {
     }
 
     fn needs_paths(&self) -> bool {
-        !self.assertions.is_empty() || self.model.network().demands().is_some()
+        !self.assertions.is_empty()
+            || self.model.network().demands().is_some()
+            || self.model.bindings().find_session_overlay().is_some()
     }
 
     fn list_warnings(&self) -> Vec<String> {
@@ -290,7 +294,12 @@ impl<'a> SliceRun<'a> {
         let [start, end] = [start, Instant::now()].map(|time| (time - self.start).as_secs_f64());
         poll_cancellation();
         (self.inputs.on_phase)(PhaseReport::from_totals(&totals, version, end - start, network));
-        self.output.phases.push(PhaseOutput { version, intervals: vec![[start, end]], totals });
+        self.output.phases.push(PhaseOutput {
+            version,
+            intervals: vec![[start, end]],
+            totals,
+            dead_ends: Default::default(),
+        });
         Ok(())
     }
 
@@ -304,6 +313,9 @@ impl<'a> SliceRun<'a> {
     ) -> Result<()> {
         let DryRun { assertions, overrides, progress, .. } = *self.inputs;
         poll_cancellation();
+        if let Some(output) = phase.and_then(|index| self.output.phases.get_mut(index as usize)) {
+            output.dead_ends = DeadEndCounts::new(changed);
+        }
         // A base that is missing from a later phase has already caused a refusal.
         if base.is_none() && (!self.inputs.needs_paths() || self.inputs.base.is_some()) {
             return Ok(());

@@ -1,5 +1,6 @@
 //! Merges the slices of a dry run into its report.
 
+use super::DeadEndCounts;
 use crate::assertions::list_claim_findings;
 use crate::comparison::ComparisonOutput;
 use crate::diff::CauseFinder;
@@ -36,6 +37,7 @@ pub(super) struct PhaseOutput {
     /// When each slice started and finished converging, in seconds.
     pub(super) intervals: Vec<[f64; 2]>,
     pub(super) totals: Totals,
+    pub(super) dead_ends: DeadEndCounts,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl DryRunOutput {
         for (phase, other) in self.phases.iter_mut().zip(other.phases) {
             phase.intervals.extend(other.intervals);
             phase.totals += other.totals;
+            phase.dead_ends = std::mem::take(&mut phase.dead_ends).merge(other.dead_ends);
         }
         for (phase, other) in other.states {
             match self.states.entry(phase) {
@@ -109,8 +112,9 @@ impl DryRunOutput {
     }
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
-        let Self { phases, states, rollouts, errors, unknown_names, refused_rollouts, warnings, .. } = self;
-        let phases = phases.into_iter().map(|phase| {
+        let Self { phases, states, rollouts, errors, unknown_names, refused_rollouts, mut warnings, .. } = self;
+        let phases = phases.into_iter().enumerate().map(|(index, phase)| {
+            warnings.extend(phase.dead_ends.list_warnings(index));
             PhaseReport::from_totals(&phase.totals, phase.version, measure_union(phase.intervals), network)
         });
         let mut report =

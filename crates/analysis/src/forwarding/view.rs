@@ -23,12 +23,14 @@ pub(crate) struct TableView<'a> {
     pub(crate) overrides: &'a [(RouterId, Selection)],
     /// The arcs that are a tie either here or in `table`, sorted by receiver.
     pub(crate) changed_ties: &'a [ArcId],
+    /// The routers that are a dead end either here or in `table`.
+    pub(crate) changed_dead_ends: &'a [RouterId],
 }
 
 impl<'a> TableView<'a> {
     /// Returns a view that has only routes, and no origins.
     pub(crate) fn from_table(table: &'a Table) -> Self {
-        Self { table, origins: &[], is_default_route: false, overrides: &[], changed_ties: &[] }
+        Self { table, origins: &[], is_default_route: false, overrides: &[], changed_ties: &[], changed_dead_ends: &[] }
     }
 
     #[inline]
@@ -179,17 +181,40 @@ impl Forwarding<'_> {
                 .find_worst_path(|end| (!self.delivers_at(end)).into(), |value, _| value)
                 .1;
         }
-        Path::trace(self.network, router, |router| match follows_packets {
+        let mut path = Path::trace(self.network, router, |router| match follows_packets {
             true => self.find_match(router).0,
             false => self.get_route(router),
-        })
+        })?;
+        let endpoint = path.arcs.last().map_or(router, |&arc| self.network.get_sender(arc));
+        path.arcs
+            .extend(self.find_intact_match(endpoint).into_iter().flat_map(|table| table.follow_dead_end(endpoint)));
+        Some(path)
     }
 
     /// Returns the index of the table that matches at `endpoint`, where packets end, and the origination there.
     #[inline]
     pub(crate) fn find_origination(&self, endpoint: RouterId) -> Option<(usize, Origin)> {
-        let index = self.tables.iter().position(|view| view.get_selection(endpoint) != Selection::Prohibited)?;
-        Some((index, self.tables[index].find_origin(endpoint)?))
+        let index = self.find_match_index(endpoint)?;
+        let view = &self.tables[index];
+        let is_dead_end = view.table.find_dead_end(endpoint).is_some() != view.changed_dead_ends.contains(&endpoint);
+        Some((index, view.find_origin(endpoint).filter(|_| !is_dead_end)?))
+    }
+
+    #[inline]
+    fn find_match_index(&self, router: RouterId) -> Option<usize> {
+        self.tables.iter().position(|view| view.get_selection(router) != Selection::Prohibited)
+    }
+
+    /// Returns the table that matches at `endpoint`, unless a failure has changed that.
+    fn find_intact_match(&self, endpoint: RouterId) -> Option<&Table> {
+        Some(&self.tables[self.find_match_index(endpoint)?])
+            .filter(|view| view.overrides.is_empty())
+            .map(|view| view.table)
+    }
+
+    /// Returns whether the packets that reach `endpoint` return to it.
+    pub(crate) fn loops_at(&self, endpoint: RouterId) -> bool {
+        self.find_intact_match(endpoint).and_then(|table| table.find_dead_end(endpoint)).is_some_and(|end| end.is_loop)
     }
 
     /// Returns the outcome of the packets that end at `endpoint`.

@@ -18,6 +18,7 @@ pub(crate) enum Subject {
     RemovedRouters,
     LostRoutes,
     DroppedPackets,
+    LoopingPackets,
     DivertedPackets,
     RemovedRelations,
     Leaks,
@@ -32,6 +33,7 @@ impl Subject {
         match self {
             Self::Assertion(_) => FindingKind::Assertion,
             Self::RemovedRouters | Self::LostRoutes | Self::DroppedPackets => FindingKind::Loss,
+            Self::LoopingPackets => FindingKind::Loop,
             Self::DivertedPackets => FindingKind::Diversion,
             Self::RemovedRelations | Self::Leaks => FindingKind::Leak,
             Self::Overloads | Self::UnknownCapacities | Self::RemovedMeasurements => FindingKind::Overload,
@@ -89,7 +91,10 @@ impl FindingCounter {
         let findings =
             [(&self.refused, false), (&self.allowed, true)].into_iter().filter_map(|(counter, is_allowed)| {
                 let (count, example) = (counter.count, counter.clone().finish().example?);
-                let detail = format!(", such as {} at {}", example.prefix, example.router);
+                let detail = match subject {
+                    Subject::LoopingPackets => format!(", such as {} along {}", example.prefix, example.path.join(" ")),
+                    _ => format!(", such as {} at {}", example.prefix, example.router),
+                };
                 Some(StateFinding {
                     subject,
                     is_allowed,

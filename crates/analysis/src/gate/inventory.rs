@@ -48,7 +48,8 @@ pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) ->
 /// Returns whether a link loses its `relation`, or a new link lacks one in a network that has some.
 fn removes_link_relations(pair: &SimulationPair) -> bool {
     let has_relation = |side: usize, arc| pair.networks[side].get_link_attribute(arc, "relation").is_some();
-    let [mut old_arcs, mut arcs] = pair.networks.map(|network| network.list_arcs());
+    let [mut old_arcs, mut arcs] =
+        pair.networks.map(|network| network.list_physical_links().flat_map(|link| link.arcs()));
     old_arcs.any(|arc| has_relation(OLD, arc))
         && arcs.any(|arc| !has_relation(NEW, arc) && pair.match_link(NEW, arc).is_none_or(|old| has_relation(OLD, old)))
 }
@@ -85,7 +86,7 @@ pub(crate) fn list_unused_originations(
         };
         let is_unused = |&router: &RouterId| {
             let (table, mut arcs) =
-                (get_table(pair.simulations[NEW], destination), network.get_incoming_arcs(router).iter());
+                (get_table(pair.simulations[NEW], destination).routes(), network.get_incoming_arcs(router).iter());
             !arcs.any(|&arc| table.get_selection(network.get_sender(arc)) == Selection::Learned(arc.reverse()))
         };
         let routers = list_origin_routers(network, destination).filter(is_new).filter(is_unused);
@@ -108,7 +109,8 @@ pub(crate) fn count_rejected_originations(
                 network
                     .get_incoming_arcs(router)
                     .iter()
-                    .any(|arc| evaluator.extend_weight(destination, &weight, arc.reverse()).is_ok())
+                    .map(|arc| evaluator.extend_weight(destination, &weight, arc.reverse()))
+                    .any(|result| result.err().is_none_or(|prohibition| evaluator.is_elimination(prohibition)))
             });
         if !is_accepted {
             counter.add_routes(

@@ -36,6 +36,7 @@ impl IntactDifference {
                 ([CHANGE, BASE].map(|index| sides[index].get_forwarding(classes[index])), Vec::new());
             for (view, base_view) in forwardings[CHANGE].tables.iter().zip_eq(&forwardings[BASE].tables) {
                 view.table.for_each_difference(base_view.table, |router, _, _| heads.push(router));
+                heads.extend(view.table.list_dead_end_differences(base_view.table));
                 heads.extend(view.table.list_tie_differences(base_view.table).map(|arc| network.get_receiver(arc)));
             }
             let mut routers = Vec::new();

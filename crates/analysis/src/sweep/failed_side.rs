@@ -28,6 +28,8 @@ pub(super) struct TableEffect {
     selections: Vec<(RouterId, Selection)>,
     /// The arcs that become a tie, or cease to be one. Sorted by receiver.
     ties: Vec<ArcId>,
+    /// The same for dead ends. `selections` has them too.
+    dead_ends: Vec<RouterId>,
 }
 
 impl TableEffect {
@@ -39,6 +41,7 @@ impl TableEffect {
     fn clear(&mut self) {
         self.selections.clear();
         self.ties.clear();
+        self.dead_ends.clear();
     }
 }
 
@@ -87,6 +90,9 @@ impl<'a> FailedSide<'a> {
                 let index = offset + class.index();
                 changed_tables.extend(effects[index].is_empty().then_some(index));
                 effects[index].selections.push((router, selection));
+            });
+            sweeper.for_each_dead_end_change(failure_index, |router, class| {
+                effects[offset + class.index()].dead_ends.push(router)
             });
             sweeper.for_each_tie_change(failure_index, |arc, class| {
                 let index = offset + class.index();
@@ -160,8 +166,8 @@ impl<'a> FailedSide<'a> {
     pub(super) fn get_forwarding(&self, class: PacketClassId) -> Forwarding<'_> {
         let mut forwarding = self.intact.get_forwarding(class);
         for (view, index) in forwarding.tables.iter_mut().zip(self.intact.classes.list_table_indexes(Some(class))) {
-            let TableEffect { selections, ties } = &self.effects[index as usize];
-            (view.overrides, view.changed_ties) = (selections, ties);
+            let TableEffect { selections, ties, dead_ends } = &self.effects[index as usize];
+            (view.overrides, view.changed_ties, view.changed_dead_ends) = (selections, ties, dead_ends);
         }
         forwarding
     }

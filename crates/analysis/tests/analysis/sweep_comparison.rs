@@ -207,6 +207,7 @@ fn create_network(links: &str, destinations: &str, demands: &str) -> Network {
         links: format!("router,neighbor,delay_us,bandwidth_mbps\n{links}"),
         destinations: format!("prefix,router\n{destinations}"),
         demands: Some(format!("router,destination,mbps\n{demands}")),
+        sessions: None,
     };
     files.parse().unwrap()
 }

@@ -8,6 +8,7 @@ export const NO_OVERRIDES = { allow_loss: false, allow_loss_to: [], allow: [] };
 /** @type {Record<string, string>} */
 const LABELS = {
   diversion: "Allow diverted packets",
+  loop: "Allow forwarding loops",
   leak: "Allow route leaks",
   "unknown-name": "Allow unknown names",
   overload: "Allow overloaded links",

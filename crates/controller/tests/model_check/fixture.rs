@@ -95,6 +95,7 @@ fn create_submission(number: u32, expect_version: Option<u64>) -> Submission {
             routers: "name\na\nb\nc\n".into(),
             links: "router,neighbor\na,b\nb,c\nc,a\n".into(),
             destinations: "prefix,router\n10.0.0.0/8,a\n".into(),
+            sessions: None,
         }),
         request_id: number.to_string(),
         expect_version,

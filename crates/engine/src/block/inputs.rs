@@ -8,6 +8,7 @@ use crate::set_lanes::SetLanes;
 use crate::simd::{LaneMask, Word};
 use crate::table::ORIGINATED_SLOT;
 use crate::{ClassId, Classes, Model};
+use metaroute_network::ArcId;
 use std::cell::{RefCell, RefMut};
 
 /// The ids of real extensions are smaller.
@@ -27,6 +28,8 @@ pub(super) struct Inputs {
     pub(super) originations: Vec<Word>,
     /// For each id from [`FIRST_FAILED_EXTENSION`] on: the real extension of an arc, and the lanes in which it has failed.
     pub(super) failed_extensions: Vec<(ExtensionId, LaneMask)>,
+    /// Each arc whose route `within` eliminates in a lane, with that lane.
+    eliminations: Vec<(ArcId, LaneMask)>,
 }
 
 impl Inputs {
@@ -40,7 +43,12 @@ impl Inputs {
             origin_nodes: Vec::new(),
             originations: Vec::new(),
             failed_extensions: Vec::new(),
+            eliminations: Vec::new(),
         }
+    }
+
+    pub(super) fn find_eliminated_lanes(&self, arc: ArcId) -> LaneMask {
+        self.eliminations.iter().filter(|entry| entry.0 == arc).fold(0, |lanes, entry| lanes | entry.1)
     }
 
     /// Returns the real extension of an edge, and the lanes in which its arc has failed.
@@ -83,6 +91,13 @@ impl Block {
         let signatures = class_ids.iter().map(|&class| classes.get_signature(class));
         inputs.prefixes.load_signatures(&extensions.prefix_tests, &model.layout, signatures);
         extensions.rule_lists.activate_rules(&mut inputs.active_rules, &inputs.prefixes.active_facts);
+        inputs.eliminations.clear();
+        for (lane, &class) in
+            class_ids.iter().enumerate().filter(|_| model.bindings().find_eliminating_overlay().is_some())
+        {
+            let arcs = model.find_eliminated_arcs(classes.get_destinations(class)[0]);
+            inputs.eliminations.extend(arcs.into_iter().map(|arc| (arc, 1 << lane)));
+        }
         let sets = inputs.sets.get_mut();
         sets.truncate(model.layout.constant_sets.len());
 

@@ -8,6 +8,7 @@ use super::layered_map::LayeredMap;
 use super::set_table::{MemberIndex, SetId};
 use super::{ShortBits, Stage, Step};
 use crate::IndexSet;
+use metaroute_network::{ArcId, RouterId};
 use metaroute_policy::ir::compute_fingerprint;
 use std::{ops::Range, sync::Arc};
 
@@ -85,6 +86,10 @@ pub(crate) enum Instruction {
         member: MemberIndex,
     },
     ProhibitPassed,
+    /// Adds the IGP distance from this router to the route's exit, or prohibits if it has none.
+    AddDistance(RouterId),
+    /// Prohibits the lanes in which another route eliminates that of this arc from an external router.
+    ProhibitEliminated(ArcId),
     /// Runs the next `length` instructions in the passed lanes alone. If `is_final`, those then leave the routine.
     Branch {
         is_final: bool,

@@ -5,7 +5,7 @@ use super::assemble::Assembler;
 use super::functions::Functions;
 use super::lower::{Lowering, RuleIds, Target};
 use super::{Code, ExtensionId, Instruction, Layout, PrefixTests, RuleLists};
-use crate::model::Change;
+use crate::model::{BoundPolicy, Change};
 use crate::translation::Translation;
 use itertools::Itertools;
 use metaroute_network::ArcId;
@@ -150,14 +150,23 @@ impl Extensions {
     pub(crate) const CLOSED: ExtensionId = 1;
 
     /// With a `change` that keeps the bits of the layout, lowers only the arcs whose statements or members differ.
-    pub(crate) fn build(functions: &Functions, layout: &Layout, change: Option<&Change>) -> Arc<Self> {
-        let derived = change.and_then(|change| Self::derive(functions, layout, change));
+    pub(crate) fn build(
+        functions: &Functions,
+        (layout, policy): (&Layout, &BoundPolicy),
+        change: Option<&Change>,
+    ) -> Arc<Self> {
+        let derived =
+            change.filter(|change| change.keeps_overlay()).and_then(|change| Self::derive(functions, layout, change));
         let arcs = || ArcId::list_first(functions.parts[0].ids.len());
-        derived.unwrap_or_else(|| Arc::new(Self::new(functions, layout, None, arcs())))
+        derived.unwrap_or_else(|| Arc::new(Self::new(functions, (layout, policy), None, arcs())))
     }
 
     /// Returns `None` if lowering from the start is necessary or cheaper.
-    fn derive(functions: &Functions, layout: &Layout, &Change { old, translation, .. }: &Change) -> Option<Arc<Self>> {
+    fn derive(
+        functions: &Functions,
+        layout: &Layout,
+        &Change { old, new, translation, .. }: &Change,
+    ) -> Option<Arc<Self>> {
         let members = layout.list_renumbered_members(&old.layout)?;
         let has_same_members = members.iter().all(|members| members.is_empty());
         let mut arcs = functions.list_changed_arcs(&old.functions, translation);
@@ -172,7 +181,7 @@ impl Extensions {
             && base.count_items() <= 2 * base.initial_item_count + MAX_EXTRA_ITEM_COUNT;
         is_small.then(|| {
             let extensions =
-                Self::new(functions, layout, Some((base, translation, has_same_members)), arcs.iter().copied());
+                Self::new(functions, (layout, new), Some((base, translation, has_same_members)), arcs.iter().copied());
             let parent = translation.is_identity().then(|| (Arc::downgrade(base), arcs));
             Arc::new(Self { initial_item_count: base.initial_item_count, parent, ..extensions })
         })
@@ -190,7 +199,7 @@ impl Extensions {
     /// Lowers `arcs`, and takes the other arcs from `base`, whose flag says whether each member has the same index there.
     fn new(
         functions: &Functions,
-        layout: &Layout,
+        (layout, policy): (&Layout, &BoundPolicy),
         base: Option<(&Self, &Translation, bool)>,
         arcs: impl IntoIterator<Item = ArcId>,
     ) -> Self {
@@ -255,12 +264,14 @@ impl Extensions {
                 }
             }
             let (code, has_insertion) = (&mut fragments.code, insertion.bit != 0);
-            let key = key ^ Fingerprint::from(has_insertion);
+            let last = policy.find_overlay_instruction(ArcId::from_index(arc));
+            let key = last.map_or(key, |last| compute_fingerprint(&(key, last))) ^ Fingerprint::from(has_insertion);
             let id = if key == 0 { Some(Self::ADDITIVE) } else { code.extension_ids.get(key) }.unwrap_or_else(|| {
                 instructions.clear();
                 indexes
                     .iter()
                     .for_each(|&index| instructions.extend_from_slice(&fragments.lowered[index].instructions));
+                instructions.extend(last);
                 let is_closed =
                     instructions.iter().any(|instruction| matches!(instruction, Instruction::ProhibitPassed));
                 let id = if is_closed { Self::CLOSED } else { code.push_extension(&instructions, has_insertion) };

@@ -99,6 +99,8 @@ impl Search<'_> {
                 | Instruction::IfAtMost { .. }
                 | Instruction::IfMember { .. }
                 | Instruction::ProhibitPassed
+                | Instruction::AddDistance(_)
+                | Instruction::ProhibitEliminated(_)
                 | Instruction::Branch { .. } => {}
             }
         }

@@ -11,6 +11,7 @@ mod layout;
 mod lower;
 mod member_table;
 mod members;
+mod overlay;
 mod predicate;
 mod prefix_tests;
 mod rule_lists;

@@ -4,6 +4,7 @@ mod arcs;
 mod class_filter;
 mod lists;
 mod originations;
+mod overlay;
 
 use crate::compile::{Layout, PrefixInputs, Test};
 use crate::model::Change;
@@ -95,8 +96,11 @@ impl<'a> Difference<'a> {
         let open_guards = OpenGuards::new(new, (filters, &arcs.properties), (destinations, &signatures), &mut budget)?;
         let change = Change::new(old, &new.bound, translation, arcs.programs.clone());
         let lists = ListDifference::new([old, new], translation, &prefixes, &mut budget)?;
-        let origins = originations::compare_originations(&change, destinations, &signatures, &lists);
-        Some(Self { layout: &new.layout, arcs, signatures, open_guards, lists, origins })
+        let mut origins = originations::compare_originations(&change, destinations, &signatures, &lists);
+        overlay::add_moved_exits(&change, destinations, &mut origins);
+        let mut difference = Self { layout: &new.layout, arcs, signatures, open_guards, lists, origins };
+        difference.add_rival_origins(&change, destinations);
+        Some(difference)
     }
 
     /// Whether so few of `arc_count` arcs have changed that a rollout should repair its tables.
@@ -185,7 +189,10 @@ impl Model {
     /// Returns those of `destinations` of `other` that it can route differently from this model.
     pub fn list_affected_destinations(&self, other: &Self, destinations: &[DestinationId]) -> Vec<DestinationId> {
         let translation = Translation::new(self.network(), other.network());
-        let difference = Difference::new(self, other, &translation, destinations).filter(|_| translation.is_identity());
+        let overlays = self.bindings().overlay().zip(other.bindings().find_session_overlay());
+        let has_same_igp = overlays.is_none_or(|(own, others)| own.igp.has_same_costs(&others.igp));
+        let difference = Difference::new(self, other, &translation, destinations)
+            .filter(|_| translation.is_identity() && has_same_igp);
         let is_affected = |index| {
             let has_change = |difference: &Difference| {
                 !difference.get_changed_origins(index).is_empty()

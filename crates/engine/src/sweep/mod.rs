@@ -2,6 +2,7 @@
 //!
 //! Lanes are independent, so one convergence can simulate another failure in each. See `journal/failure-sweeps.md`.
 
+mod overlay;
 mod rounds;
 mod runner;
 mod watch;
@@ -41,6 +42,8 @@ struct Effect {
     changes: Vec<SlotChange>,
     /// Sorted by bit. The first entry for a lane counts.
     ties: Vec<TieUpdate>,
+    /// Each router that becomes a dead end or ceases to be one, with a lane. `changes` has it too.
+    dead_ends: Vec<(RouterId, usize)>,
 }
 
 struct BlockEffects {
@@ -69,6 +72,10 @@ impl<'a> FailureSweeper<'a> {
         failures: &[&Failure],
         watched: Option<&[RouterId]>,
     ) -> Self {
+        let bindings = simulation.model().bindings();
+        if bindings.find_session_overlay().or(bindings.find_eliminating_overlay()).is_some() {
+            return Self { simulation, blocks: overlay::run_failures(simulation, class_ids, failures) };
+        }
         let runners = class_ids.chunks(LANE_COUNT).map(|class_ids| Runner::new(simulation, class_ids, watched));
         let blocks = runners.map(|runner| runner.run_failures(failures));
         Self { simulation, blocks: blocks.collect() }
@@ -83,6 +90,16 @@ impl<'a> FailureSweeper<'a> {
                 let selection = Selection::from_slot(self.simulation.model().network(), router, slot);
                 iterate_lanes(lanes).for_each(|lane| visit(router, block.class_ids[lane], selection));
             }
+        }
+    }
+
+    /// Visits each router that is a [`crate::DeadEnd`] either only under the failure or only without it.
+    pub fn for_each_dead_end_change(&self, failure_index: usize, mut visit: impl FnMut(RouterId, ClassId)) {
+        for block in &self.blocks {
+            block.effects[failure_index]
+                .dead_ends
+                .iter()
+                .for_each(|&(router, lane)| visit(router, block.class_ids[lane]));
         }
     }
 

@@ -6,6 +6,7 @@ mod edit_cost;
 mod edits;
 mod history;
 mod multipath;
+mod overlay;
 mod regressions;
 mod route_changes;
 mod rule_changes;

@@ -89,3 +89,52 @@ fn gate_proves_stored_never_lines_and_an_edit_closes_a_session() {
     cluster.run_json(0, &[&"rollout", &policy, &"--allow=loss", &"--allow=assertion", &"--allow=diversion"]);
     assert_ne!(wait_for_simulated_routes(&cluster, &policy), first_digest);
 }
+
+#[test]
+fn overlay_follows_events_and_merged_sessions_and_refuses_unsafe_reflectors() {
+    let (example, network) = (get_repository_path("examples/carrier"), TempDir::new().unwrap());
+    let files = metaroute_network::NetworkFiles::read(&example).unwrap();
+    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
+    let sources = TempDir::new().unwrap();
+    for name in ["edge.mr", "full-mesh.mr", "reflectors.mr", "transit-networks.txt"] {
+        fs::copy(example.join(name), sources.path().join(name)).unwrap();
+    }
+    let policy = sources.path().join("reflectors.mr");
+    let cluster = TestCluster::start_with_policy(network, &policy, 3);
+    let first_digest = wait_for_simulated_routes(&cluster, &policy);
+
+    let events = write_file(&sources, "events.txt", "router-crash west-core2\nlink-set west-core1 east-core1 metric=1");
+    let expected = run_json(0, &[&"simulate", &policy, &"--network", &cluster.network.path(), &"--events", &events]);
+    let injected = cluster.run_json(0, &[&"inject", &events]);
+    assert_eq!(summarize_phase(&injected["phases"][0]), summarize_phase(&expected["phases"][1]));
+    cluster.run_json(0, &[&"inject", &"--reset"]);
+
+    let text = fs::read_to_string(&policy).unwrap();
+    let nearest = write_file(&sources, "nearest.mr", text.replace(", prefer = fewest_reflections", ""));
+    let output = cluster.run_command(&[&"rollout", &nearest]);
+    assert_ne!(output.status, 0);
+    assert_contains(output.stdout + &output.stderr, "reflectors that rank by IGP distance can oscillate");
+
+    // Each of two copies of the inventory removes one session.
+    let copies = ["west-core1,west-edge,client\n", "east-core1,east-edge,client\n"].map(|row| {
+        let copy = TempDir::new().unwrap();
+        cluster.run_json(0, &[&"pull", &"--out", &copy.path()]);
+        let path = copy.path().join("network/sessions.csv");
+        assert_eq!(fs::read_to_string(&path).ok(), files.sessions);
+        fs::write(path, files.sessions.as_ref().unwrap().replace(row, "")).unwrap();
+        let own = cluster.network.path().join("sessions.csv");
+        fs::write(&own, fs::read_to_string(&own).unwrap().replace(row, "")).unwrap();
+        copy
+    });
+    copies.iter().for_each(|copy| _ = cluster.run_json(0, &[&"network", &"update", &copy.path().join("network")]));
+    assert_ne!(wait_for_simulated_routes(&cluster, &policy), first_digest);
+
+    let mesh = sources.path().join("full-mesh.mr");
+    fs::remove_file(cluster.network.path().join("sessions.csv")).unwrap();
+    let latest = copies[0].path();
+    cluster.run_json(0, &[&"pull", &"--out", &latest]);
+    fs::remove_file(latest.join("network/sessions.csv")).unwrap();
+    cluster.run_json(0, &[&"network", &"update", &latest.join("network")]);
+    cluster.run_json(0, &[&"rollout", &mesh]);
+    wait_for_simulated_routes(&cluster, &mesh);
+}

@@ -91,6 +91,7 @@ pub fn generate_network(options: GeneratorOptions) -> Result<GeneratedNetwork, G
             destinations: destinations::format_destinations(&customers),
             demands: (options.demand_count > 0)
                 .then(|| demands::generate_demands(&topology, &customers, options.demand_count, random)),
+            sessions: None,
         },
         events,
         prefixes: customers.iter().take(20).map(|customer| format!("{}\n", customer.prefixes[0])).collect(),

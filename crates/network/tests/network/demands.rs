@@ -4,7 +4,7 @@ use metaroute_network::{Network, NetworkError, NetworkFiles};
 fn parse_demands(capacity: &str, demands: Option<&str>) -> Result<Network, NetworkError> {
     let links = format!("router,neighbor,bandwidth_mbps\na,b,{capacity}");
     let (routers, destinations) = ("name\na\nb".into(), "prefix,router".into());
-    NetworkFiles { routers, links, destinations, demands: demands.map(str::to_owned) }.parse()
+    NetworkFiles { routers, links, destinations, demands: demands.map(str::to_owned), sessions: None }.parse()
 }
 
 #[test]

@@ -183,6 +183,7 @@ fn a_split_number_before_an_empty_column_is_not_silently_misread() {
         links: "router,neighbor,delay_us,metric\na,b,1,500\na,b,400,\na,b,2,500".to_owned(),
         destinations: "prefix,router,med,tag\n::/0,a,1,500\n::/0,b,2,".to_owned(),
         demands: Some("router,destination,mbps,peak\na,::1,1,500\nb,::1,2,".to_owned()),
+        sessions: None,
     };
     let network = files.parse().unwrap();
     for ((name, _), warning) in itertools::zip_eq(files.list_files(), list_warnings(&network)) {
@@ -279,8 +280,13 @@ fn a_line_of_a_note_is_no_row_if_a_key_has_the_wrong_form() {
         let [destinations, demands] = ["prefix,router,med", "destination,router,mbps"]
             .map(|columns| format!("{columns},note\n::/0,ams,5,\"{note}\"\n"));
         for (destinations, demands) in [(destinations, None), ("prefix,router".to_owned(), Some(demands))] {
-            let files =
-                NetworkFiles { routers: routers.into(), links: "router,neighbor".into(), destinations, demands };
+            let files = NetworkFiles {
+                routers: routers.into(),
+                links: "router,neighbor".into(),
+                destinations,
+                demands,
+                sessions: None,
+            };
             assert_eq!(files.parse().is_err(), is_row, "{files:?}");
         }
     }

@@ -144,6 +144,7 @@ impl Draft<'_> {
                 self.candidates.list_columns(Scope::Origin),
                 [[&origination[..], &origin_cells].concat()],
             ),
+            sessions: None,
         }
     }
 
@@ -163,7 +164,11 @@ impl Draft<'_> {
     }
 }
 
-fn format_csv(required_columns: &[&str], columns: Vec<String>, rows: impl IntoIterator<Item = Cells>) -> String {
+pub(super) fn format_csv(
+    required_columns: &[&str],
+    columns: Vec<String>,
+    rows: impl IntoIterator<Item = Cells>,
+) -> String {
     let header = required_columns.iter().map(|&column| column.to_owned()).chain(columns).collect();
     let mut writer = csv::Writer::from_writer(Vec::new());
     for row in std::iter::once(header).chain(rows) {

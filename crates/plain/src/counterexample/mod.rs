@@ -2,6 +2,7 @@
 
 mod gadget;
 mod mixed;
+mod overlay;
 mod values;
 
 use std::collections::BTreeMap;
@@ -65,6 +66,13 @@ pub enum Finding {
 pub fn find_counterexample(policy: &Policy, witness: &WitnessValues) -> Result<Counterexample, NetworkError> {
     let (program, start_time) = (&policy.program, Instant::now());
     let candidates = Candidates::new(program, witness);
+    let run_overlay_trial = |trial| {
+        let files = overlay::build_overlay_gadget(program, &candidates, &mut ChaCha8Rng::seed_from_u64(trial));
+        run_network(program, files).ok()?.filter(|example| example.finding.is_unstable())
+    };
+    if let Some(example) = program.find_overlay().and_then(|_| (0..TRIAL_COUNT).find_map(run_overlay_trial)) {
+        return Ok(example);
+    }
     let (link_files, [router, neighbor]) = gadget::build_witness_link(&candidates);
     let link_result = run_network(program, link_files.clone());
     let mut fallback = link_result.as_ref().ok().cloned().flatten();

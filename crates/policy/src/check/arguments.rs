@@ -92,13 +92,17 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Evaluates an argument that is one of two keywords.
-    pub(super) fn check_choice<T: Copy>(&mut self, term: Term<'a>, choices: [(&str, T); 2]) -> Option<T> {
+    /// Evaluates an argument that is one of some keywords.
+    pub(super) fn check_choice<T: Copy, const COUNT: usize>(
+        &mut self,
+        term: Term<'a>,
+        choices: [(&str, T); COUNT],
+    ) -> Option<T> {
         let keywords = choices.map(|(keyword, _)| keyword);
         let term = self.expand_unless(term, |_, name| keywords.contains(&name))?;
         match choices.iter().find(|(keyword, _)| term.as_name() == Some(keyword)) {
             Some(&(_, choice)) => Some(choice),
-            None => self.report_mismatch(term, &format!("`{}` or `{}`", keywords[0], keywords[1]), &keywords),
+            None => self.report_mismatch(term, &format!("`{}`", keywords.join("` or `")), &keywords),
         }
     }
 }

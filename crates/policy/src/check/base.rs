@@ -32,6 +32,7 @@ pub(super) const UNION_SELECTOR: Constructor = Constructor { name: "union", acti
 
 /// A component that the compiler adds.
 const GENERATED: Constructor = Constructor { name: "generated", actions: &[] };
+const COUNTER: Constructor = Constructor { name: "counter", actions: &[] };
 
 /// A component without its actions. Cloning is cheap.
 #[derive(Clone)]
@@ -66,6 +67,19 @@ impl Signature {
     pub(super) fn from_generated_number(name: &str, max: Value, span: Span) -> Self {
         let kind = ComponentKind::Number { max, preference: Preference::Smaller };
         Self { name: Some(name.to_owned()), ..Self::new(span, &GENERATED, kind, ValueType::from_max(max, span)) }
+    }
+
+    /// A generated number that reports show.
+    pub(super) fn from_counter(name: &str, max: Value, span: Span) -> Self {
+        Self { constructor: &COUNTER, ..Self::from_generated_number(name, max, span) }
+    }
+
+    /// A generated set that does not rank, and has at most the member 1.
+    pub(super) fn from_generated_flag(name: &str, span: Span) -> Self {
+        let number = Self::from_generated_number(name, 1, span);
+        let kind =
+            ComponentKind::Tags { members: number.value_type.to_member_domain(), costs: Vec::new(), default_cost: 0 };
+        Self { kind: Rc::new(kind), ..number }
     }
 
     /// Returns the set for one end of this component, which has `id`, if it is a sequence.

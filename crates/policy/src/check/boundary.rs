@@ -26,7 +26,12 @@ pub(super) struct Sessions<'a> {
     /// The condition of each `external`.
     pub externals: Vec<Term<'a>>,
     pub bindings: BTreeMap<ComponentId, (BgpAttribute, Span)>,
-    actions: BTreeMap<ComponentId, [Action; 2]>,
+    pub actions: BTreeMap<ComponentId, [Action; 2]>,
+    /// The distance of an overlay, which by its definition covers only internal links.
+    pub igp: Option<ComponentId>,
+    /// The call of `within`, its key and its operand, until its overlay has been checked.
+    pub within: Option<(Span, Term<'a>, ComponentId)>,
+    pub warnings: Vec<Diagnostic>,
     pub denials: Vec<(Direction, Denial)>,
     /// The `send (CONDITION)` at the start of the `deny` rule that is being checked, which was parsed as a call.
     pub directed_call: Option<Span>,
@@ -92,20 +97,25 @@ impl<'a> Checker<'a> {
         self.report_error(diagnostic.with_related(declaration, "they are declared here").with_help(help))
     }
 
-    /// Fails if `extend`, which is the action of `rules`, selects or drops routes, and `rules` has nothing for sessions.
-    pub(super) fn require_session_rules(&mut self, rules: Rules<'a>, extend: &Action) -> Option<()> {
+    /// If `rules` of the component `id` have nothing for sessions, fails if their `extend` selects or drops routes, and warns if
+    /// it does more than count hops.
+    pub(super) fn require_session_rules(&mut self, id: ComponentId, rules: Rules<'a>, extend: &Action) -> Option<()> {
         let is_selective = |action: &Action| {
             matches!(action, Action::If { .. } | Action::Match { .. } | Action::Apply(Operation::Prohibit, _))
         };
-        if !self.has_boundary()
-            || rules.sessions.iter().any(Option::is_some)
-            || !extend.list_descendants().any(is_selective)
-        {
+        let counts_hops = matches!(extend, Action::Apply(Operation::Add { operand: Operand::Constant(_), .. }, _));
+        let is_exempt = extend.is_keep() || counts_hops || self.sessions.igp == Some(id);
+        if !self.has_boundary() || rules.sessions.iter().any(Option::is_some) || is_exempt {
             return Some(());
         }
         let help =
             "`extend` applies only to internal links; add `receive ACTION` or `send ACTION`, which may be `keep`";
-        self.reject_implicit_links(rules.extend.span(), help)
+        if extend.list_descendants().any(is_selective) {
+            return self.reject_implicit_links(rules.extend.span(), help);
+        }
+        let message = "this action does not run on sessions with external routers";
+        self.sessions.warnings.push(Diagnostic::warning(rules.extend.span(), message).with_help(help));
+        Some(())
     }
 
     pub(super) fn check_denials(&mut self, term: Term<'a>, rules: &'a Items<(Expr, RelativeSpan)>) -> Option<Denials> {

@@ -16,7 +16,7 @@ use crate::{
 
 impl<'a> Checker<'a> {
     /// Resolves the expanded `route.NAME` before `keyword`.
-    fn resolve_collection(&mut self, collection: Term<'a>, keyword: &str) -> Option<ComponentId> {
+    pub(super) fn resolve_collection(&mut self, collection: Term<'a>, keyword: &str) -> Option<ComponentId> {
         let component = match collection.kind() {
             ExprKind::Field(field) if field.0.text == "route" => self.resolve_component(collection, &field.1)?,
             _ => return self.report_mismatch(collection, &format!("`route.NAME` before `{keyword}`"), &[]),

@@ -14,6 +14,7 @@ impl<'a> Checker<'a> {
         match outline.body {
             Body::RouteMap(terms) => return self.complete_route_map(outline, terms),
             Body::Hierarchy(_) => return self.complete_hierarchy(outline),
+            Body::Overlay(arguments) => return self.complete_overlay(outline, arguments),
             _ => {}
         }
         let initial_size = self.expanded_size;
@@ -78,8 +79,9 @@ impl<'a> Checker<'a> {
                 }
             }
             Body::Lex => AlgebraKind::Lex,
+            Body::Within => AlgebraKind::Within,
             Body::Multipath(multipath) => AlgebraKind::Multipath(multipath),
-            Body::RouteMap(_) | Body::Hierarchy(_) => unreachable!("the caller completes these"),
+            Body::RouteMap(_) | Body::Hierarchy(_) | Body::Overlay(_) => unreachable!("the caller completes these"),
             Body::Scoped(condition) => {
                 let condition = self.check_condition(condition);
                 self.allow_lists.finish_scope();
@@ -105,7 +107,7 @@ impl<'a> Checker<'a> {
         let originate = self.check_action(rules.originate, &signature);
         self.phase = Phase::Extend;
         let extend = self.check_action(rules.extend, &signature);
-        let extend = extend.filter(|extend| self.require_session_rules(rules, extend).is_some());
+        let extend = extend.filter(|extend| self.require_session_rules(id, rules, extend).is_some());
         let extend = self.append_terms(extend, (id, None), &signature);
         let sessions = self.check_session_rules(id, rules.sessions, &signature);
         self.component = None;

@@ -26,6 +26,7 @@ mod members;
 mod multipath;
 mod narrowing;
 mod outline;
+mod overlay;
 mod pattern;
 mod prefix;
 mod route_map;
@@ -147,6 +148,7 @@ pub(crate) fn check_modules(
     let unused = checker.definitions.values().copied().filter(is_unused).collect_vec();
     let tables = if unused.is_empty() { std::mem::take(&mut checker.program) } else { checker.program.clone() };
     let mut warnings = checker.report_allow_lists();
+    warnings.append(&mut checker.sessions.warnings);
     if let Some(declaration) = declaration {
         checker.report_equivalent_symbols(&tables, declaration.get_name_span());
     }
@@ -229,7 +231,9 @@ impl<'a> Checker<'a> {
         self.start_tracing();
         let algebra = self.complete_algebra(outline)?;
         ["hierarchy", "multipath"].into_iter().try_for_each(|name| self.check_unique_position(&algebra, name))?;
+        self.check_overlay_position(&algebra)?;
         let algebra = self.add_boundary(algebra)?;
+        self.record_external_routers(&algebra);
         self.append_ends(algebra)
     }
 

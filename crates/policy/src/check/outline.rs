@@ -6,6 +6,7 @@ use foldhash::HashSet;
 
 use super::base::{BASE_CONSTRUCTORS, Signature, UNION_SELECTOR};
 use super::expand::Alias;
+use super::overlay::OverlayOutline;
 use super::{Checker, Term};
 use crate::hierarchy::HierarchyLowering;
 use crate::limits::MAX_COMPONENT_COUNT;
@@ -36,6 +37,8 @@ pub(super) enum Body<'a> {
     /// The terms for `receive`, for `send` and for `extend`.
     RouteMap([Option<Term<'a>>; 3]),
     Hierarchy(HierarchyLowering),
+    Overlay(OverlayOutline),
+    Within,
 }
 
 #[derive(Clone, Copy)]
@@ -68,7 +71,7 @@ pub(super) fn list_constructors() -> impl Iterator<Item = &'static str> {
 
 /// A definition with parameters hides those that [`list_constructors`] lacks, because a stored policy may have one.
 fn list_all_constructors() -> impl Iterator<Item = &'static str> {
-    list_constructors().chain(["route_map", "hierarchy", "multipath"])
+    list_constructors().chain(["route_map", "hierarchy", "multipath", "overlay", "within"])
 }
 
 impl Outline<'_> {
@@ -159,6 +162,8 @@ impl<'a> Checker<'a> {
             "union" => self.outline_union(term, call)?,
             "hierarchy" => self.outline_hierarchy(term, call)?,
             "multipath" => self.outline_multipath(term, call)?,
+            "within" => self.outline_within(term, call)?,
+            "overlay" => self.outline_overlay(term, call)?,
             "route_map" => self.outline_route_map(term, call)?,
             name => {
                 let Some(constructor) = BASE_CONSTRUCTORS.iter().find(|constructor| constructor.name == name) else {

@@ -13,6 +13,9 @@ impl Policy {
     /// Returns the policy in which `routers` run `other` and the rest run this one. The two must be compatible, and the
     /// network must fit the declarations of both. The result can run; its `sources` and `algebra` do not describe it.
     pub fn mix_version(&self, other: &Self, routers: &[&str]) -> Result<Self, String> {
+        if self.program.find_overlay().map(|found| found.0) != other.program.find_overlay().map(|found| found.0) {
+            return Err("the versions have different overlays".to_owned());
+        }
         let mut mixed = self.clone();
         let (program, files) = (std::sync::Arc::make_mut(&mut mixed.program), &mut mixed.sources.files);
         program.symbols = program.list_normalized_symbols();
@@ -95,10 +98,20 @@ impl Policy {
 /// A column that the versions read as different types stays two attributes.
 fn intern_attribute(attributes: &mut Vec<Attribute>, attribute: Attribute) -> usize {
     let quoted_symbols = attribute.quoted_symbols.clone();
+    // The source of a role has ids of its own version.
+    let is_role = matches!(attribute.source, crate::AttributeSource::LinkRole { .. });
     let id = intern_item(attributes, attribute, |left, right| {
         [left, right]
             .iter()
-            .map(|own| (own.scope, &own.name, &own.source, discriminant(&own.domain), own.domain.is_community()))
+            .map(|own| {
+                (
+                    own.scope,
+                    &own.name,
+                    (!is_role).then_some(&own.source),
+                    discriminant(&own.domain),
+                    own.domain.is_community(),
+                )
+            })
             .all_equal()
     });
     let known = &mut attributes[id].quoted_symbols;

@@ -84,6 +84,7 @@ pub struct InventoryTexts {
     pub links: String,
     pub destinations: String,
     pub demands: Option<String>,
+    pub sessions: Option<String>,
 }
 
 /// The same for a [`NetworkPatch`].
@@ -94,6 +95,7 @@ pub struct InventoryParts {
     pub links: Vec<FilePart>,
     pub destinations: Vec<FilePart>,
     pub demands: Option<Vec<FilePart>>,
+    pub sessions: Option<Vec<FilePart>>,
 }
 
 /// Reads each string as lines of an events file, which may have comments.

@@ -79,6 +79,8 @@ impl<'a> Layout<'a> {
             | AlgebraKind::Multipath(_)
             | AlgebraKind::Scoped { .. }
             | AlgebraKind::Filter { .. }
+            | AlgebraKind::Overlay(_)
+            | AlgebraKind::Within
             | AlgebraKind::Hierarchy { .. } => {}
             AlgebraKind::Boundary(_) => {
                 let components = &self.program.components;

@@ -86,6 +86,10 @@ impl GroupComparison<'_> {
             let prefixes = self.select_members(|member| self.context.prefixes.has_packets(member));
             counts.origin_changed_count += origin_changed_count * prefixes.len() as u64;
             counts.unreachable_count += unreachable_count * prefixes.len() as u64;
+            let ends_in_loop =
+                |router| forest.get_endpoint(router).is_some_and(|end| self.forwardings[NEW].loops_at(end));
+            let looping = dropped.extract_if(.., |violation| ends_in_loop(violation.router)).collect_vec();
+            self.count_findings(FindingKind::Loop, &prefixes, &looping, true, &mut counts.looping);
             self.count_findings(FindingKind::Loss, &prefixes, &dropped, true, &mut counts.dropped);
             self.count_findings(FindingKind::Diversion, &prefixes, &diverted, true, &mut counts.diverted);
         }

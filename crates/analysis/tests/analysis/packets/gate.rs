@@ -87,7 +87,7 @@ fn is_lost(walkers @ [_, new]: [&Walker; 2], address: IpAddr, router: &str) -> b
     match new.find_outcome(address, router) {
         PacketOutcome::Delivered => false,
         PacketOutcome::Discarded => !walkers.into_iter().all(is_filtered),
-        PacketOutcome::Dropped => true,
+        PacketOutcome::Dropped | PacketOutcome::Looping => true,
     }
 }
 

@@ -29,6 +29,7 @@ fn shuffle_network(rng: &mut TestRng, links: &[String]) -> Network {
             "router,destination,mbps\n{}",
             format_rows(ROUTER_COUNT, |id| format!("n{id},10.{}.0.1,12", id % 7))
         )),
+        sessions: None,
     };
     files.parse().unwrap()
 }

@@ -178,6 +178,7 @@ impl Configuration {
             links: rename_routers(&format!("router,neighbor,relation,delay_us,bandwidth_mbps\n{}", links.join("\n"))),
             destinations: rename_routers(&format!("prefix,router,class,origin_as\n{}", originations.join("\n"))),
             demands: Some(rename_routers(&format!("router,destination,mbps\n{}", demands.join("\n")))),
+            sessions: None,
         };
         let mut network = files.parse().unwrap();
         // An edit may have removed the prefix that an event withdraws.

@@ -105,6 +105,7 @@ fn create_network(links: &str) -> Network {
         links: format!("router,neighbor,delay_us,bandwidth_mbps,reverse_bandwidth_mbps\n{links}"),
         destinations: "prefix,router\n10.0.0.0/8,c".into(),
         demands: Some("router,destination,mbps\na,10.0.0.0/8,500\na,10.1.0.0/16,300\na,10.2.3.4,100\na,::1,5".into()),
+        sessions: None,
     };
     files.parse().unwrap()
 }

@@ -11,7 +11,9 @@ use metaroute_api::{
     generate_request_id,
 };
 use metaroute_merge::InventoryDiff;
-use metaroute_network::{DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, NetworkFiles, ROUTERS_FILE, hash_text};
+use metaroute_network::{
+    DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, NetworkFiles, ROUTERS_FILE, SESSIONS_FILE, hash_text,
+};
 use metaroute_policy::{SourceText, Sources, read_source_file};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -84,7 +86,8 @@ fn load_policy(path: &Path) -> anyhow::Result<Sources> {
 /// Returns the [`hash_inventory`] of the files in `directory`, which are read only if one has changed.
 fn hash_inventory_files(directory: &Path) -> anyhow::Result<u64> {
     let cache = open_hash_cache("inventory-hashes");
-    let paths = [".", ROUTERS_FILE, LINKS_FILE, DESTINATIONS_FILE, DEMANDS_FILE].map(|name| directory.join(name));
+    let paths = [".", ROUTERS_FILE, LINKS_FILE, DESTINATIONS_FILE, DEMANDS_FILE, SESSIONS_FILE]
+        .map(|name| directory.join(name));
     let compute_hash = || NetworkFiles::read(directory).map(|files| hash_inventory(&files));
     let hash = cache.get_or_compute(&paths.each_ref().map(PathBuf::as_path), (), compute_hash)?;
     cache.save();

@@ -20,7 +20,7 @@ impl NetworkSummary {
             directory: directory.display().to_string(),
             router_count: network.router_count(),
             region_count,
-            link_count: network.link_count(),
+            link_count: network.count_physical_links(),
             destination_count: network.destination_count(),
         })
     }

@@ -88,9 +88,15 @@ fn check_file(path: &Path, base: Option<&Policy>, counterexample_directory: Opti
     let compute_outcome = || -> Result<Outcome> {
         let policy = compile_submission(&Sources::load(path)?)?;
         let report = Box::new(check(&policy));
-        let request = report.witness.as_ref().zip(counterexample_directory);
-        let counterexample =
-            request.map(|(witness, directory)| write_counterexample(&policy, witness, directory)).transpose()?;
+        // A policy that is accepted only without reflectors has a counterexample with them.
+        let reflecting = counterexample_directory.filter(|_| base.is_none()).and_then(|_| policy.permit_reflectors());
+        let witness = reflecting.as_ref().map_or_else(|| report.witness.clone(), |policy| check(policy).witness);
+        let request = witness.as_ref().zip(counterexample_directory);
+        let counterexample = request
+            .map(|(witness, directory)| {
+                write_counterexample(reflecting.as_ref().unwrap_or(&policy), witness, directory)
+            })
+            .transpose()?;
         let directory = counterexample_directory.filter(|_| report.accepted);
         let compatibility =
             base.map(|base| Compatibility::check_pair(&policy, base, directory).map(Box::new)).transpose()?;

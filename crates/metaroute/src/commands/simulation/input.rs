@@ -3,7 +3,7 @@
 use crate::output::{ExitStatus, Output};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use metaroute_analysis::Assertions;
-use metaroute_network::{EventScript, list_content_lines, read_text};
+use metaroute_network::{EventScript, Network, list_content_lines, read_text};
 use metaroute_policy::{Policy, Sources, compile, compile_submission};
 use metaroute_prover::{CheckReport, check, is_accepted};
 use serde::Serialize;
@@ -51,6 +51,14 @@ pub(super) fn load_accepted_policy(path: &Path) -> anyhow::Result<Arc<Policy>> {
 /// As [`load_accepted_policy`] for a deployed policy, to which the rules for new submissions do not apply.
 pub(super) fn load_base_policy(path: &Path) -> anyhow::Result<Arc<Policy>> {
     require_acceptance(Arc::new(compile(&Sources::load(path)?)?))
+}
+
+/// Returns `policy` as it would run on `network`, whose reflectors its proof may exclude. It is then rejected.
+pub(super) fn fit_policy(policy: Arc<Policy>, network: &Network, allows_unsafe: bool) -> anyhow::Result<Arc<Policy>> {
+    let Some(policy) = network.has_reflectors().then(|| policy.permit_reflectors()).flatten().map(Arc::new) else {
+        return Ok(policy);
+    };
+    if allows_unsafe { Ok(policy) } else { require_acceptance(policy) }
 }
 
 fn require_acceptance(policy: Arc<Policy>) -> anyhow::Result<Arc<Policy>> {

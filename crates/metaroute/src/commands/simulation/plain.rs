@@ -22,6 +22,7 @@ pub(super) fn has_rejected_policy(inputs: &Inputs) -> bool {
 
 /// Returns the stable state that `policy`, which may be rejected, reaches in synchronous rounds.
 pub(super) fn converge_policy(policy: Arc<Policy>, network: &Network) -> anyhow::Result<engine::Simulation> {
+    let policy = super::input::fit_policy(policy, network, true)?;
     print_policy_warnings(&policy, network);
     let (model, timeout) = (Model::new(policy, network.clone())?, Timeout::default().to_duration());
     let simulation =

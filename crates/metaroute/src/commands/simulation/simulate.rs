@@ -1,7 +1,8 @@
 //! `metaroute simulate`.
 
 use super::input::{
-    Rejection, ThreadArguments, load_accepted_policy, load_assertions, load_base_policy, load_events, load_policy,
+    Rejection, ThreadArguments, fit_policy, load_accepted_policy, load_assertions, load_base_policy, load_events,
+    load_policy,
 };
 use super::plain;
 use super::run_types::{FinalRoutes, Inputs, Outcome};
@@ -160,7 +161,7 @@ impl Arguments {
         });
         let networks = networks.expect("the scope has run its task");
         let ((policy, base), network, base_network) = (policies?, networks.0?, networks.1?);
-        let policy = Arc::new(CompiledPolicy::new(policy));
+        let policy = Arc::new(CompiledPolicy::new(fit_policy(policy, &network, self.allow_unsafe)?));
         let base = (base.is_some() || base_network.is_some()).then(|| BaseVersion {
             policy: base.map_or_else(|| policy.clone(), |base| CompiledPolicy::new(base).into()),
             network: base_network.unwrap_or_else(|| network.clone()),

@@ -98,6 +98,7 @@ impl Configuration {
             links: format!("router,neighbor,relation,delay_us,bandwidth_mbps\n{}", links.join("\n")),
             destinations: self.destinations.clone(),
             demands: Some(self.demands.clone()),
+            sessions: None,
         };
         files.parse().unwrap()
     }

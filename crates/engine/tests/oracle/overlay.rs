@@ -1,0 +1,136 @@
+//! `overlay`, against the reference evaluator and against BGP's decision process.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection, Simulation, Table};
+use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_testing::{Oracle, OverlayCase, follow_bgp_routes, for_each_seed, list_pairs};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use crate::shard_driver::ShardDriver;
+use crate::{apply_model, converge_simulation, create_model, derive_model, trace_path};
+
+fn list_internal_routers(network: &Network) -> impl Iterator<Item = RouterId> {
+    network.list_routers().filter(|&router| network.get_router_name(router).starts_with('r'))
+}
+
+/// Returns the number of routers on a loop, and of those that forward to one without a route.
+fn assert_packet_paths(case: &OverlayCase, destination: DestinationId, table: &Table) -> [usize; 2] {
+    let (network, routes) = (&case.network, case.solve_bgp(&case.network, destination));
+    for router in list_internal_routers(network) {
+        let context = format!("{} {}", network.get_router_name(router), network.get_prefix(destination));
+        assert_eq!(table.get_selection(router) != Selection::Prohibited, routes[router.index()].is_some(), "{context}");
+        let mut path = vec![router];
+        path.extend(trace_path(network, table, router).into_iter().map(|arc| network.get_sender(arc)));
+        path.extend(table.follow_dead_end(path[path.len() - 1]).map(|arc| network.get_sender(arc)));
+        assert_eq!(path, follow_bgp_routes(network, &routes, router), "{context}");
+        if let (Selection::Learned(arc), Some(route)) = (table.get_selection(router), &routes[router.index()]) {
+            assert_eq!([arc].into_iter().chain(table.list_ties_at(router)).collect_vec(), route.arcs, "{context}");
+        }
+    }
+    [true, false].map(|is_loop| table.dead_ends().iter().filter(|end| end.is_loop == is_loop).count())
+}
+
+fn assert_routes(case: &OverlayCase, simulation: &Simulation) {
+    let oracle = Oracle::solve(&case.policy.program, &case.network);
+    oracle.assert_ranks_rise(&case.policy.program);
+    oracle.assert_selections(|router, destination| simulation.get_selection(router, destination));
+    oracle.assert_totals(simulation.totals());
+}
+
+#[test]
+fn routes_and_packets_follow_events_and_edits() {
+    let (mut loop_count, mut drop_count) = (0, 0);
+    for_each_seed(400, |seed| {
+        let mut case = OverlayCase::new(seed);
+        let mut simulation = converge_simulation(&case.policy, &case.network);
+        for _ in 0..8 {
+            assert_routes(&case, &simulation);
+            for destination in case.network.list_destinations() {
+                let [loops, drops] =
+                    assert_packet_paths(&case, destination, simulation.find_table(destination).unwrap());
+                (loop_count, drop_count) = (loop_count + loops, drop_count + drops);
+            }
+            case.apply_random_change();
+            simulation = apply_model(&simulation, derive_model(&simulation, &case.policy, &case.network));
+        }
+    });
+    assert!(loop_count > 100 && drop_count > 100, "{loop_count} {drop_count}");
+}
+
+#[test]
+fn failure_off_the_paths_to_an_exit_keeps_the_tables() {
+    let policy = "let outer = distance(max = 1) { originate 0  extend keep }
+        policy test = overlay(outer, over = distance(max = 9) { originate 0  extend add 1 }, prefer = fewest_reflections)";
+    let files = metaroute_network::NetworkFiles::<String> {
+        routers: "name\na\nb\nc".into(),
+        links: "router,neighbor\na,b\nb,c\na,c".into(),
+        destinations: "prefix,router\n10.0.0.0/8,a\n11.0.0.0/8,b".into(),
+        demands: None,
+        sessions: Some("router,neighbor,role\na,b,client\na,c,client".into()),
+    };
+    let (policy, mut network) = (Arc::new(metaroute_testing::compile_policy(policy)), files.parse().unwrap());
+    let before = converge_simulation(&policy, &network);
+    let old_tables = network.list_destinations().map(|id| before.find_table(id).unwrap()).collect_vec();
+    network.apply(&"link-down b c".parse().unwrap()).unwrap();
+    let after = apply_model(&before, derive_model(&before, &policy, &network));
+    let is_shared =
+        network.list_destinations().map(|id| Arc::ptr_eq(old_tables[id.index()], after.find_table(id).unwrap()));
+    assert_eq!(is_shared.collect_vec(), [true, false]);
+}
+
+#[test]
+fn shards_follow_events_edits_and_lost_peers() {
+    for_each_seed(300, |seed| {
+        let mut case = OverlayCase::new(seed);
+        let worker_count = case.rng.random_range(2..=4);
+        let mut driver = ShardDriver::new(create_model(&case.policy, &case.network), Arc::default(), worker_count);
+        driver.cost_factors = vec![0, 0, 1];
+        for _ in 0..8 {
+            driver.place_routers_by_name();
+            driver.assert_convergence(&mut case.rng);
+            match case.rng.random_range(0..8) {
+                0 => driver.cuts.extend([[0, 1].map(metaroute_engine::ShardId)]),
+                1 => driver.cuts.clear(),
+                _ => case.apply_random_change(),
+            }
+            driver.model = Arc::new(driver.model.derive(case.policy.clone(), case.network.clone()).unwrap());
+        }
+    });
+}
+
+#[test]
+fn sweep_has_the_tables_of_each_failed_network() {
+    for_each_seed(100, |seed| {
+        let case = &mut OverlayCase::new(seed);
+        case.apply_random_event();
+        let (network, simulation) = (&case.network, converge_simulation(&case.policy, &case.network));
+        let links = network.list_physical_links().map(|link| Failure { links: vec![link], routers: Vec::new() });
+        let routers = network.list_routers().map(|router| Failure { links: Vec::new(), routers: vec![router] });
+        let failures = links.chain(routers).choose_multiple(&mut case.rng, 10);
+        let classes = ClassId::list_first(simulation.classes().len()).rev().collect_vec();
+        let sweeper = FailureSweeper::new(&simulation, &classes, &failures.iter().collect_vec());
+        for (index, failure) in failures.iter().enumerate() {
+            let (mut changes, mut ties, mut dead_ends) = (HashMap::new(), HashSet::new(), HashSet::new());
+            sweeper.for_each_change(index, |router, class, selection| _ = changes.insert((router, class), selection));
+            sweeper.for_each_tie_change(index, |arc, class| _ = ties.insert((arc, class)));
+            sweeper.for_each_dead_end_change(index, |router, class| _ = dead_ends.insert((router, class)));
+            let failed = converge_simulation(&case.policy, &network.with_failures(&failure.links, &failure.routers));
+            for (router, destination) in list_pairs(network) {
+                let (class, expected) =
+                    (simulation.get_class(destination).unwrap(), failed.find_table(destination).unwrap());
+                let intact = simulation.get_table(class);
+                let selection = changes.get(&(router, class)).copied().unwrap_or(intact.get_selection(router));
+                assert_eq!(selection, expected.get_selection(router));
+                let is_dead_end = intact.find_dead_end(router).is_some() != dead_ends.contains(&(router, class));
+                assert_eq!(is_dead_end, expected.find_dead_end(router).is_some());
+                for &arc in network.get_incoming_arcs(router) {
+                    assert_eq!(intact.is_tie(arc) != ties.contains(&(arc, class)), expected.is_tie(arc));
+                }
+            }
+        }
+    });
+}

@@ -1,0 +1,257 @@
+//! iBGP over an IGP, through the binary.
+
+mod common;
+
+use std::path::{Path, PathBuf};
+
+use common::{get_repository_path, run_command, run_json, write_file};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const DECLARATIONS: &str = "attribute router.asn: 1..4_294_967_295
+attribute link.metric: 1..65_535
+external router.asn != 64500
+let path = sequence(router.asn, max_length = 63) as bgp.as_path { originate []  extend keep }
+let med = optional(origin_preference(max = 99) as bgp.med { originate absent  extend keep }, absent = best)
+let igp = distance(max = 16_777_215) { originate 0  extend add link.metric }";
+const NEAREST: &str = "overlay(lex(path, med), over = igp, advertise = best, forward = hop_by_hop)";
+const FEWEST: &str = "overlay(lex(path, med), over = igp, prefer = fewest_reflections)";
+const MINIMAL: &str = "overlay(lex(path, within(route.path first, med)), over = igp, advertise = minimal)";
+
+const ALIGNED: &str = "fjord,isle,peer\nfjord,glen,client\nisle,heath,client";
+const REMOTE: &str = "fjord,isle,peer\nfjord,glen,client\nfjord,heath,client";
+const CROSSED: &str = "fjord,isle,peer\nfjord,heath,client\nglen,isle,reflector";
+
+fn write_policy(directory: &TempDir, body: &str) -> PathBuf {
+    write_file(directory, "policy.mr", format!("{DECLARATIONS}\npolicy carrier = {body}\n"))
+}
+
+fn write_network(routers: &str, links: &str, destinations: &str) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    write_file(&directory, "routers.csv", format!("name,asn\n{routers}"));
+    write_file(&directory, "links.csv", format!("router,neighbor,metric\n{links}"));
+    write_file(&directory, "destinations.csv", format!("prefix,router,as_path,med\n{destinations}"));
+    directory
+}
+
+/// The line larch, fjord, glen, heath, isle, larch.
+fn write_line(sessions: &str) -> TempDir {
+    let directory = write_network(
+        "fjord,64500\nglen,64500\nheath,64500\nisle,64500\nlarch,64510",
+        "fjord,glen,10\nglen,heath,15\nheath,isle,10\nfjord,larch,1\nisle,larch,1",
+        "198.51.100.0/24,larch,64510,",
+    );
+    write_file(&directory, "sessions.csv", format!("router,neighbor,role\n{sessions}"));
+    directory
+}
+
+/// A star whose three exits have the MEDs 50 and 10 from one AS, and 90 from another.
+fn write_star() -> TempDir {
+    write_network(
+        "hub,64500\nnear,64500\nmiddle,64500\nfar,64500\nlarch1,64510\nlarch2,64510\nrowan,64511",
+        "hub,near,10\nhub,middle,20\nhub,far,30\nnear,larch1,1\nmiddle,rowan,1\nfar,larch2,1",
+        "198.51.100.0/24,larch1,64510,50\n198.51.100.0/24,rowan,64511,90\n198.51.100.0/24,larch2,64510,10",
+    )
+}
+
+fn join_names(names: &Value) -> String {
+    names.as_array().unwrap().iter().map(|name| name.as_str().unwrap()).collect::<Vec<_>>().join(" ")
+}
+
+fn explain_route(policy: &Path, network: &TempDir, router: &str) -> Value {
+    run_json(0, &[&"explain", &router, &"198.51.100.0/24", &"--policy", &policy, &"--network", &network.path()])
+}
+
+fn describe_packets(policy: &Path, network: &TempDir, router: &str) -> String {
+    let explanation = explain_route(policy, network, router);
+    format!("{} {}", join_names(&explanation["forwarding_path"]), explanation["forwarding_outcome"].as_str().unwrap())
+}
+
+#[track_caller]
+fn assert_contains(text: &str, expected: &str) {
+    assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
+}
+
+#[test]
+fn client_exits_at_its_reflector_and_packets_follow_the_igp() {
+    for (sessions, expected) in [
+        (ALIGNED, ["glen fjord larch delivered", "heath isle larch delivered"]),
+        (REMOTE, ["glen fjord larch delivered", "heath glen fjord larch delivered"]),
+        (CROSSED, ["glen heath glen looping", "heath glen heath looping"]),
+        ("fjord,isle,peer\nfjord,heath,client", ["glen dropped", "heath glen dropped"]),
+    ] {
+        let network = write_line(sessions);
+        let policy = write_policy(&network, FEWEST);
+        assert_eq!(["glen", "heath"].map(|router| describe_packets(&policy, &network, router)), expected);
+    }
+    let network = write_line(CROSSED);
+    assert_eq!(
+        join_names(&explain_route(&write_policy(&network, FEWEST), &network, "glen")["path"]),
+        "glen isle larch"
+    );
+}
+
+#[test]
+fn loop_fails_reachable_and_is_a_finding_of_the_gate() {
+    let [aligned, crossed] = [ALIGNED, CROSSED].map(write_line);
+    let (policy, intent) =
+        (write_policy(&crossed, FEWEST), write_file(&crossed, "intent.txt", "reachable to 198.51.100.0/24"));
+    run_json(0, &[&"simulate", &policy, &"--network", &aligned.path(), &"--assertions", &intent]);
+    let report = run_json(1, &[&"simulate", &policy, &"--network", &crossed.path(), &"--assertions", &intent]);
+    assert_contains(&report["warnings"].to_string(), "2 (prefix, router) pairs are on a forwarding loop");
+    assert_eq!(join_names(&report["assertions"][0]["example"]["path"]), "glen heath glen");
+
+    let gate: common::Arguments =
+        &[&"simulate", &policy, &"--network", &crossed.path(), &"--base-network", &aligned.path(), &"--gate"];
+    let findings = &run_json(1, &[gate, &[&"--allow=loss"]].concat())["findings"];
+    assert_eq!(
+        (findings.as_array().unwrap().len(), &findings[0]["kind"], &findings[0]["count"]),
+        (1, &"loop".into(), &2.into())
+    );
+    assert_contains(findings[0]["description"].as_str().unwrap(), "198.51.100.0/24 along glen heath glen");
+    run_json(0, &[gate, &[&"--allow=loop"]].concat());
+}
+
+#[test]
+fn sweep_finds_the_clients_of_a_lost_reflector() {
+    let network = write_line(REMOTE);
+    let policy = write_policy(&network, FEWEST);
+    let report = run_json(0, &[&"sweep", &policy, &"--network", &network.path(), &"--failures", &"link,router"]);
+    let count_lost = |name: &str| {
+        let mut failures = report["failures"].as_array().unwrap().iter();
+        failures.find(|failure| failure["name"] == name).map_or(0, |failure| failure["lost_count"].as_u64().unwrap())
+    };
+    assert_eq!(
+        ["fjord", "isle", "fjord glen", "glen heath", "fjord larch"].map(count_lost),
+        [2, 0, 2, 1, 0],
+        "{report}"
+    );
+    assert_eq!(report["failure_count"], 10);
+}
+
+#[test]
+fn link_failure_leaves_the_session_of_its_routers_up() {
+    let network = write_line(ALIGNED);
+    write_file(
+        &network,
+        "links.csv",
+        "router,neighbor,metric\nfjord,glen,10\nglen,heath,15\nheath,fjord,99\nheath,isle,10\nfjord,larch,1",
+    );
+    let (policy, events) = (write_policy(&network, FEWEST), write_file(&network, "events.txt", "link-down fjord glen"));
+    let intent = write_file(&network, "intent.txt", "reachable");
+    let report = run_json(
+        0,
+        &[&"simulate", &policy, &"--network", &network.path(), &"--events", &events, &"--assertions", &intent],
+    );
+    assert_eq!(report["phases"][0]["forwarding_digest"], report["phases"][1]["forwarding_digest"]);
+}
+
+#[test]
+fn med_eliminates_only_a_route_of_the_same_as() {
+    let network = write_star();
+    let policy = write_policy(&network, MINIMAL);
+    let expected = ["hub middle rowan", "near hub middle rowan", "middle rowan", "far larch2"]
+        .map(|path| format!("{path} delivered"));
+    assert_eq!(["hub", "near", "middle", "far"].map(|router| describe_packets(&policy, &network, router)), expected);
+    assert_contains(&explain_route(&policy, &network, "near")["candidates"].to_string(), "eliminated by a better MED");
+    assert_eq!(
+        describe_packets(&write_policy(&network, NEAREST), &network, "middle"),
+        "middle hub far larch2 delivered"
+    );
+}
+
+#[test]
+fn unsafe_overlay_is_rejected_with_a_network_that_oscillates() {
+    let best_med = MINIMAL.replace("minimal", "best");
+    for (body, status, culprit, repair, routers) in [
+        (NEAREST, 0, NEAREST, "prefer = fewest_reflections", "reflector1 reflector2 reflector3"),
+        (&best_med, 1, "within(route.path first, med)", "advertise = minimal", "annex hub"),
+    ] {
+        let directory = TempDir::new().unwrap();
+        let (policy, wheel) = (write_policy(&directory, body), directory.path().join("wheel"));
+        run_json(status, &[&"check", &policy, &"--counterexample", &wheel]);
+        let rejection = run_json(1, &[&"simulate", &policy, &"--network", &wheel]);
+        assert_eq!(rejection["culprit"]["text"], culprit);
+        assert_contains(&rejection["diagnostics"].to_string(), repair);
+        let report = run_json(1, &[&"simulate", &policy, &"--network", &wheel, &"--allow-unsafe"]);
+        assert_eq!(join_names(&report["phases"][0]["dispute_wheel"]["routers"]), routers);
+        run_json(0, &[&"simulate", &write_policy(&directory, FEWEST), &"--network", &wheel]);
+    }
+}
+
+#[test]
+fn sessions_that_do_not_fit_the_policy_are_refused() {
+    for (body, sessions, message) in [
+        (NEAREST, ALIGNED, "\"fjord\" reflects for \"glen\", but reflectors that rank by IGP distance can oscillate"),
+        (MINIMAL, ALIGNED, "only in a full mesh"),
+        (MINIMAL, "fjord,isle,peer", "only in a full mesh"),
+        ("lex(path, med, igp)", ALIGNED, "the policy has no `overlay`"),
+        (FEWEST, "fjord,larch,peer", "\"larch\" is an external router"),
+        (
+            FEWEST,
+            "fjord,isle,peer\nisle,fjord,client",
+            "sessions.csv:3: these routers already have a session, on line 2",
+        ),
+        (FEWEST, "fjord,isle,server", "sessions.csv:2: role \"server\" is not"),
+        (FEWEST, "fjord,oak,peer", "sessions.csv:2: unknown router \"oak\""),
+    ] {
+        let network = write_line(sessions);
+        let output = run_command(&[&"sweep", &write_policy(&network, body), &"--network", &network.path()]);
+        assert_contains(&output.assert_status(2).stderr, message);
+    }
+}
+
+#[test]
+fn overlay_that_the_proof_does_not_cover_is_a_type_error() {
+    let directory = TempDir::new().unwrap();
+    for (body, message) in [
+        (
+            "overlay(lex(path, distance(max = 9) { originate 0  extend add 1 }), over = igp)",
+            "can change or drop a route",
+        ),
+        ("filter(overlay(path, over = igp)) { deny extend route.path length > 3 }", "can change or drop a route"),
+        ("route_map(overlay(path, over = igp), extend = prohibit)", "can change or drop a route"),
+        ("route_map(overlay(path, over = igp), receive = { igp: add 1 })", "the IGP of an `overlay` must be"),
+        ("overlay(path, over = lex(igp, med))", "the IGP of an `overlay` must be"),
+        ("overlay(path, over = distance(max = 9) { originate 0  extend add 0 })", "the IGP of an `overlay` must be"),
+        ("lex(med, overlay(path, over = igp))", "cannot be within `lex`"),
+        ("overlay(path, over = igp, forward = tunnel)", "tunnels are not supported"),
+        ("lex(path, within(route.path first, med), igp)", "must be in the first operand of an `overlay`"),
+        ("overlay(lex(path, within(route.path last, med)), over = igp, advertise = all)", "such as `route.path first`"),
+        (
+            "overlay(lex(path, within(route.path first, med)), over = igp, prefer = fewest_reflections)",
+            "does not make `within` safe",
+        ),
+    ] {
+        assert_contains(&run_command(&[&"check", &write_policy(&directory, body)]).assert_status(2).stderr, message);
+    }
+}
+
+#[test]
+fn extend_that_stops_at_sessions_has_a_warning() {
+    let directory = TempDir::new().unwrap();
+    for (body, has_warning) in [
+        ("lex(path, med, igp)", true),
+        ("lex(path, med, distance(max = 99) { originate 0  receive keep  extend add link.metric })", false),
+        ("lex(path, med, distance(max = 99) { originate 0  extend add 1 })", false),
+        (NEAREST, false),
+    ] {
+        let diagnostics = run_json(0, &[&"check", &write_policy(&directory, body)])["diagnostics"].to_string();
+        assert_eq!(diagnostics.contains("does not run on sessions"), has_warning, "{body}");
+    }
+}
+
+#[test]
+fn carrier_example_meets_its_intent_with_reflectors_and_in_a_full_mesh() {
+    let (example, mesh) = (get_repository_path("examples/carrier"), TempDir::new().unwrap());
+    for name in ["routers.csv", "links.csv", "destinations.csv"] {
+        std::fs::copy(example.join(name), mesh.path().join(name)).unwrap();
+    }
+    for (policy, network) in [("reflectors.mr", &*example), ("full-mesh.mr", mesh.path())] {
+        let report = run_json(
+            0,
+            &[&"simulate", &example.join(policy), &"--network", &network, &"--assertions", &example.join("intent.txt")],
+        );
+        assert_eq!(report["warnings"], Value::Array(Vec::new()));
+    }
+}

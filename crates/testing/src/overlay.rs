@@ -1,0 +1,412 @@
+//! Random single-AS networks with iBGP, and BGP's decision process on them. It shares no code with the lowering of `overlay`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use itertools::{Itertools, iproduct};
+use metaroute_network::{ArcId, DestinationId, Network, NetworkFiles, RouterId, SessionRole};
+use metaroute_policy::Policy;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+use crate::{TestRng, compile_policy, create_rng};
+
+pub const OWN_AS: u32 = 64500;
+const PREFIX_COUNT: u32 = 12;
+
+/// The arguments of `overlay`, and the sessions that they permit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OverlayForm {
+    /// `prefer = nearest_exit`, with peers only.
+    Peers,
+    /// `prefer = fewest_reflections`, with any sessions.
+    Reflectors,
+    /// `within` and `advertise = minimal`, with a full mesh.
+    Med,
+}
+
+/// A policy with an overlay, and a network for it. It prints both if the test panics.
+pub struct OverlayCase {
+    pub rng: TestRng,
+    pub form: OverlayForm,
+    pub policy: Arc<Policy>,
+    pub files: NetworkFiles,
+    pub network: Network,
+    metric_column: &'static str,
+    /// `receive` refuses the routes that have this AS in their path.
+    denied_as: u32,
+    /// It also refuses 10.0.N.0/24 from `x0`.
+    denied_number: u32,
+    log: Vec<String>,
+}
+
+impl OverlayCase {
+    pub fn new(seed: u64) -> Self {
+        let form =
+            [OverlayForm::Reflectors, OverlayForm::Med, OverlayForm::Reflectors, OverlayForm::Peers][seed as usize % 4];
+        let mut rng = create_rng(seed);
+        let files = generate_files(&mut rng, form);
+        let (metric_column, denied_as, network) = ("metric", 64519, files.parse().unwrap());
+        let policy = Arc::new(compile_policy(&format_policy(form, metric_column, denied_as, 0)));
+        Self { rng, form, policy, files, network, metric_column, denied_as, denied_number: 0, log: Vec::new() }
+    }
+
+    /// Applies an event, an edit of the policy or an edit of the inventory.
+    pub fn apply_random_change(&mut self) {
+        match self.rng.random_range(0..8) {
+            0 => {
+                match self.rng.random_range(0..3) {
+                    0 => self.metric_column = ["metric", "other_metric"][self.rng.random_range(0..2)],
+                    1 => self.denied_as = self.rng.random_range(64510..64514),
+                    _ => self.denied_number = self.rng.random_range(0..PREFIX_COUNT),
+                }
+                self.policy = Arc::new(compile_policy(&format_policy(
+                    self.form,
+                    self.metric_column,
+                    self.denied_as,
+                    self.denied_number,
+                )));
+                self.log.push(format!("# {} {} {}", self.metric_column, self.denied_as, self.denied_number));
+            }
+            1 => self.edit_inventory(),
+            _ => (0..self.rng.random_range(1..3)).for_each(|_| self.apply_random_event()),
+        }
+    }
+
+    fn edit_inventory(&mut self) {
+        let (rng, files) = (&mut self.rng, &mut self.files);
+        let text = match (rng.random_range(0..3), &mut files.sessions) {
+            (0, Some(sessions)) if self.form != OverlayForm::Med => sessions,
+            (1, None) => {
+                files.routers += &format!("r{}x{},{OWN_AS}\n", rng.random_range(0..9), files.routers.len());
+                &mut files.links
+            }
+            _ => &mut files.links,
+        };
+        let removed = rng.random_range(1..text.lines().count().max(2));
+        *text = text
+            .lines()
+            .enumerate()
+            .filter(|&(index, _)| index != removed)
+            .map(|(_, line)| format!("{line}\n"))
+            .collect();
+        self.network = files.parse().unwrap();
+        self.log.push("# the inventory that is printed".to_owned());
+    }
+
+    pub fn apply_random_event(&mut self) {
+        let (rng, network) = (&mut self.rng, &self.network);
+        let Some(link) = network.list_physical_links().choose(rng) else { return };
+        let [router, neighbor] = link.arcs().map(|arc| network.get_router_name(network.get_receiver(arc)));
+        let (number, asn) = (
+            rng.random_range(1..5),
+            read_number(network.get_router_attribute(network.get_sender(link.forward_arc()), "asn")),
+        );
+        let path = if asn == OWN_AS { String::new() } else { format!("as_path={asn} med={}", rng.random_range(0..3)) };
+        let event = match rng.random_range(0..10) {
+            0 | 1 => format!("link-down {router} {neighbor}"),
+            2 => format!("link-up {router} {neighbor}"),
+            3 | 4 => format!("link-set {router} {neighbor} metric={number} other_metric={}", 5 - number),
+            5 => format!("router-crash {router}"),
+            6 => format!("router-restart {router}"),
+            7 => format!("withdraw {} {neighbor}", network.prefixes().choose(rng).unwrap()),
+            _ => format!("announce 10.0.{number}.0/24 {neighbor} {path}"),
+        };
+        self.network.apply(&event.parse().unwrap()).unwrap();
+        self.log.push(event);
+    }
+
+    /// Returns the route of each router in `network`, which is a state of this case. An external router has none.
+    pub fn solve_bgp(&self, network: &Network, destination: DestinationId) -> Vec<Option<BgpRoute>> {
+        let solver = Solver { case: self, network, distances: compute_distances(network, self.metric_column) };
+        let entering = network.list_routers().map(|router| solver.list_entering(router, destination)).collect_vec();
+        let mut selections: Vec<Option<Candidate>> = vec![None; network.router_count()];
+        for _ in 0..1000 {
+            let select = |router: RouterId| {
+                let heard = network
+                    .list_routers()
+                    .flat_map(|sender| solver.list_heard([router, sender], &entering, &selections));
+                solver.select_best(router, entering[router.index()].iter().cloned().chain(heard).collect())
+            };
+            let next = network.list_routers().map(select).collect_vec();
+            if std::mem::replace(&mut selections, next) == selections {
+                let convert =
+                    |(router, selection): (_, Option<Candidate>)| Some(solver.resolve_route(router, selection?));
+                return network.list_routers().zip(selections).map(convert).collect();
+            }
+        }
+        panic!("BGP does not settle");
+    }
+}
+
+impl Drop for OverlayCase {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let texts = self.files.list_texts().chain(&self.log).join("\n");
+            eprintln!("{}\n{texts}", format_policy(self.form, self.metric_column, self.denied_as, self.denied_number));
+        }
+    }
+}
+
+fn format_policy(form: OverlayForm, metric_column: &str, denied_as: u32, denied_number: u32) -> String {
+    let (med, arguments) = match form {
+        OverlayForm::Peers => ("med", "advertise = best"),
+        OverlayForm::Reflectors => ("med", "prefer = fewest_reflections"),
+        OverlayForm::Med => ("within(route.path first, med)", "advertise = minimal"),
+    };
+    format!(
+        "attribute router.asn: 1..65_535
+attribute link.metric: 1..9
+attribute link.other_metric: 1..9
+attribute link.preference: 100..120
+attribute link.med: optional 0..9
+external router.asn != {OWN_AS}
+let preference = local_preference(max = 200) as bgp.local_pref {{ originate 100  receive set link.preference  extend keep }}
+let path = sequence(router.asn, max_length = 9) as bgp.as_path {{ originate []  extend keep  send prepend router.asn }}
+let med = distance(max = 9) as bgp.med {{ originate 0  receive if link.med == absent then keep else set link.med  extend keep  send set 0 }}
+let igp = distance(max = 1000) {{ originate 0  extend add link.{metric_column} }}
+let denied = [10.0.{denied_number}.0/24] exact
+policy carrier = filter(overlay(lex(preference, path, {med}), over = igp, {arguments})) {{
+  deny receive route.path has {denied_as}
+  deny receive neighbor.name == \"x0\" and prefix in denied
+}}
+"
+    )
+}
+
+fn generate_files(rng: &mut TestRng, form: OverlayForm) -> NetworkFiles {
+    let mut files = NetworkFiles {
+        routers: "name,asn\n".to_owned(),
+        links: "router,neighbor,metric,reverse_metric,other_metric,preference,med\n".to_owned(),
+        destinations: "prefix,router,as_path,med\n10.1.0.0/24,r0,,\n10.1.1.0/24,r1,,\n10.1.1.0/24,r2,,\n".to_owned(),
+        ..NetworkFiles::default()
+    };
+    let internal_count = rng.random_range(4..9);
+    for router in 0..internal_count {
+        files.routers += &format!("r{router},{OWN_AS}\n");
+        for _ in 0..rng.random_range(1..3).min(router) {
+            let [metric, reverse, other] = [(); 3].map(|()| rng.random_range(1..4));
+            let reverse = if rng.random_bool(0.3) { reverse } else { metric };
+            files.links += &format!(
+                "r{},r{router},{metric},{reverse},{other},100,\n",
+                rng.random_range(router.max(3) - 3..router)
+            );
+        }
+    }
+    for index in 0..rng.random_range(3..6) {
+        let asn = rng.random_range(64510..64512);
+        files.routers += &format!("x{index},{asn}\n");
+        for router in (0..internal_count).choose_multiple(rng, 1 + index % 2) {
+            let (preference, med) =
+                (if rng.random_bool(0.1) { 120 } else { 100 }, ["", "", "", "0", "2"].choose(rng).unwrap());
+            files.links += &format!("r{router},x{index},1,1,1,{preference},{med}\n");
+        }
+        for prefix in 0..PREFIX_COUNT {
+            let (tail, med) =
+                (["", "", "", " 64512", " 64513"].choose(rng).unwrap(), ["", "", "1", "2"].choose(rng).unwrap());
+            if rng.random_bool(0.6) {
+                files.destinations += &format!("10.0.{prefix}.0/24,x{index},{asn}{tail},{med}\n");
+            }
+        }
+    }
+    let (is_meshed, reflector_count) = (form == OverlayForm::Med || rng.random_bool(0.15), rng.random_range(2..4));
+    let mut reflectors = (0..internal_count).choose_multiple(rng, reflector_count);
+    reflectors.retain(|_| form == OverlayForm::Reflectors);
+    let sessions = (0..internal_count).tuple_combinations().filter_map(|(router, neighbor)| {
+        let (role, probability) = match [router, neighbor].map(|end| reflectors.contains(&end)) {
+            _ if is_meshed => ("peer", 1.0),
+            [true, true] => (*["peer", "peer", "peer", "client"].choose(rng).unwrap(), 0.9),
+            [true, false] => ("client", 0.6),
+            [false, true] => ("reflector", 0.6),
+            [false, false] => ("peer", if reflectors.is_empty() { 0.8 } else { 0.05 }),
+        };
+        rng.random_bool(probability).then(|| format!("r{router},r{neighbor},{role}\n"))
+    });
+    let sessions = format!("router,neighbor,role\n{}", sessions.collect::<String>());
+    files.sessions = (!is_meshed || rng.random()).then_some(sessions);
+    files
+}
+
+/// The selection of an internal router.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BgpRoute {
+    pub exit: RouterId,
+    /// The links to the next hop, in row order. None for the router's own origination.
+    pub arcs: Vec<ArcId>,
+}
+
+#[derive(Clone, PartialEq)]
+struct Candidate {
+    preference: u32,
+    path: Vec<u32>,
+    med: u32,
+    exit: RouterId,
+    /// From the external router, or `None` for an origination of the exit.
+    entry: Option<ArcId>,
+    /// The routers that have passed it on over iBGP, the last at the end.
+    senders: Vec<RouterId>,
+    is_from_client: bool,
+}
+
+struct Solver<'a> {
+    case: &'a OverlayCase,
+    network: &'a Network,
+    /// By source and target.
+    distances: Vec<Vec<Option<u32>>>,
+}
+
+fn read_number(cell: Option<&str>) -> u32 {
+    cell.map_or(0, |cell| cell.parse().unwrap())
+}
+
+fn is_internal(network: &Network, router: RouterId) -> bool {
+    read_number(network.get_router_attribute(router, "asn")) == OWN_AS && network.is_router_live(router)
+}
+
+fn read_cost(network: &Network, arc: ArcId, column: &str) -> Option<u32> {
+    let is_inside = [network.get_receiver(arc), network.get_sender(arc)].iter().all(|&end| is_internal(network, end));
+    (is_inside && network.is_arc_up(arc) && !network.is_session(arc))
+        .then(|| read_number(network.get_link_attribute(arc, column)))
+}
+
+/// The algorithm of Floyd and Warshall.
+fn compute_distances(network: &Network, column: &str) -> Vec<Vec<Option<u32>>> {
+    let count = network.router_count();
+    let mut distances = vec![vec![None; count]; count];
+    (0..count).for_each(|index| distances[index][index] = Some(0));
+    let shorten = |distance: &mut Option<u32>, other| *distance = distance.iter().copied().chain(other).min();
+    for arc in network.list_arcs() {
+        shorten(
+            &mut distances[network.get_receiver(arc).index()][network.get_sender(arc).index()],
+            read_cost(network, arc, column),
+        );
+    }
+    for (middle, source, target) in iproduct!(0..count, 0..count, 0..count) {
+        let sum = distances[source][middle].zip(distances[middle][target]).map(|(first, second)| first + second);
+        shorten(&mut distances[source][target], sum);
+    }
+    distances
+}
+
+impl Solver<'_> {
+    /// Returns the origination of `exit`, and the routes that it accepts from external routers.
+    fn list_entering(&self, exit: RouterId, destination: DestinationId) -> Vec<Candidate> {
+        let (network, mut candidates) = (self.network, Vec::new());
+        for &origination in network.get_originations(destination).iter().filter(|_| is_internal(network, exit)) {
+            let own = Candidate {
+                preference: 100,
+                path: Vec::new(),
+                med: 0,
+                exit,
+                entry: None,
+                senders: Vec::new(),
+                is_from_client: false,
+            };
+            candidates.extend((origination.router == exit).then(|| own.clone()));
+            let cell = network.get_origination_attribute(origination, "as_path").unwrap_or_default();
+            let path = cell.split_whitespace().map(|asn| asn.parse().unwrap()).collect_vec();
+            let is_listed =
+                network.get_prefix(destination).to_string() == format!("10.0.{}.0/24", self.case.denied_number);
+            let is_denied =
+                path.contains(&self.case.denied_as) || is_listed && network.get_router_name(origination.router) == "x0";
+            for &arc in network.find_arcs(exit, origination.router) {
+                if network.is_arc_up(arc) && !is_internal(network, origination.router) && !is_denied {
+                    let med = network
+                        .get_link_attribute(arc, "med")
+                        .or(network.get_origination_attribute(origination, "med"));
+                    let preference = read_number(network.get_link_attribute(arc, "preference"));
+                    candidates.push(Candidate {
+                        preference,
+                        path: path.clone(),
+                        med: read_number(med),
+                        entry: Some(arc),
+                        ..own.clone()
+                    });
+                }
+            }
+        }
+        candidates
+    }
+
+    fn list_heard(
+        &self,
+        [router, sender]: [RouterId; 2],
+        entering: &[Vec<Candidate>],
+        selections: &[Option<Candidate>],
+    ) -> Vec<Candidate> {
+        let network = self.network;
+        let listed = network.find_arcs(router, sender).iter().find_map(|&arc| network.find_session_role(arc));
+        let role = if network.has_sessions_file() { listed } else { Some(SessionRole::Peer) };
+        let is_up = router != sender && self.distances[router.index()][sender.index()].is_some();
+        let Some(role) = role.filter(|_| is_up) else { return Vec::new() };
+        let advertised = match self.case.form {
+            OverlayForm::Med => &entering[sender.index()][..],
+            _ => selections[sender.index()].as_slice(),
+        };
+        let passed = advertised.iter().filter(|route| {
+            (route.senders.is_empty() || route.is_from_client || role == SessionRole::Reflector)
+                && !route.senders.contains(&router)
+        });
+        let extend = |route: &Candidate| Candidate {
+            senders: [&route.senders[..], &[sender]].concat(),
+            is_from_client: role == SessionRole::Client,
+            ..route.clone()
+        };
+        passed.map(extend).collect()
+    }
+
+    fn select_best(&self, router: RouterId, candidates: Vec<Candidate>) -> Option<Candidate> {
+        let (form, get_attributes) =
+            (self.case.form, |route: &Candidate| (u32::MAX - route.preference, route.path.len()));
+        let best_attributes = candidates.iter().map(get_attributes).min()?;
+        let tied = candidates.iter().filter(|route| get_attributes(route) == best_attributes);
+        let is_comparable =
+            |left: &Candidate, right: &Candidate| form != OverlayForm::Med || left.path.first() == right.path.first();
+        let minimal = tied
+            .clone()
+            .filter(|route| !tied.clone().any(|other| is_comparable(route, other) && other.med < route.med));
+        let get_rank = |route: &&Candidate| {
+            let session_count =
+                if form == OverlayForm::Reflectors { route.senders.len() } else { route.senders.len().min(1) };
+            let neighbor = route.entry.map(|arc| (self.network.get_sender(arc), arc));
+            (
+                session_count,
+                self.distances[router.index()][route.exit.index()],
+                route.exit,
+                route.senders.last().copied(),
+                neighbor,
+            )
+        };
+        minimal.min_by_key(get_rank).cloned()
+    }
+
+    fn resolve_route(&self, router: RouterId, Candidate { exit, entry, .. }: Candidate) -> BgpRoute {
+        let network = self.network;
+        let get_distance = |source: RouterId| self.distances[source.index()][exit.index()];
+        let is_shortest = |arc: &ArcId| {
+            let parts = read_cost(network, *arc, self.case.metric_column).zip(get_distance(network.get_sender(*arc)));
+            parts.map(|(cost, rest)| cost + rest) == get_distance(router)
+        };
+        let arcs: BTreeSet<_> = network
+            .get_incoming_arcs(router)
+            .iter()
+            .copied()
+            .filter(is_shortest)
+            .map(|arc| (network.get_sender(arc), arc))
+            .collect();
+        let first_sender = arcs.first().map(|entry| entry.0);
+        let arcs = arcs.into_iter().filter(|entry| Some(entry.0) == first_sender).map(|entry| entry.1);
+        BgpRoute { exit, arcs: if router == exit { entry.into_iter().collect() } else { arcs.collect() } }
+    }
+}
+
+/// Returns the routers that the packets of `router` visit under `routes`, up to the first that repeats or has no next hop.
+pub fn follow_bgp_routes(network: &Network, routes: &[Option<BgpRoute>], router: RouterId) -> Vec<RouterId> {
+    let mut path = vec![router];
+    while path.iter().all_unique()
+        && let Some(&arc) = routes[path[path.len() - 1].index()].as_ref().and_then(|route| route.arcs.first())
+    {
+        path.push(network.get_sender(arc));
+    }
+    path
+}

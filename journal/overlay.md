@@ -1,0 +1,60 @@
+# iBGP over an IGP
+
+## Problem
+
+Every route followed the links that carried it, so a policy could only approximate iBGP. On the line larch, fjord, glen, heath, isle,
+larch with two reflectors, FRR loops packets between glen and heath if each is a client of the far reflector, and `reachable` held.
+With sessions written as links, the exits were right, but the packets followed the sessions.
+
+Three things do not fit a weight that is extended along one path:
+
+- A router ranks by its *own* distance to the exit, which is no function of the sender's weight and the link.
+- Packets leave the path of the route, and each router on their way looks them up again.
+- A MED within one AS is no total order.
+
+## Options
+
+| option | result |
+|---|---|
+| Run `lex(OUTER, igp, exit)` on the physical links. | Exact for a full mesh, also after any failure: `OUTER` is kept and the distance is isotonic, so each router gets the nearest best exit, and its next hop has the same one. It cannot lose a reflector. **Chosen for the full mesh**, where it needs no sessions at all; 6,000 routers would have 18 million. |
+| Sessions as links, with a rule for each exit. | The program would depend on the network, with routers times exits rules. Not built. |
+| Sessions as links, and one instruction that looks the distance up. | **Chosen for all other sessions.** The engine, the shards, the repair and the audit run an ordinary path-vector protocol. |
+| A second engine for iBGP, with sets of routes. | The only way to add-path. It needs its own shards, repair and audit. Not built. |
+| A second network inside the model, with the sessions. | No session could leak into an analysis, but placement, peers and reads of the running network would all need to know which of two networks they use. Not built; a dozen places in the analyses skip sessions instead. |
+
+## Lowering
+
+The program has generated components for the number of sessions, the exit and "from a client", and a derived role for each link. On a
+session it sets the distance to 0. That is its best value, so the proof covers every real distance, which `ArcContext` (for the
+reference evaluator) and `Instruction::AddDistance` then add. The domain of the role states the assumption of the proof: with
+`nearest_exit` it has no reflecting role. Widening it gives the policy that the prover rejects and the plain protocol can run.
+
+The IGP is computed by Dijkstra's algorithm, as a link-state protocol does, for each exit on first use. A new state keeps each tree
+in which no changed arc is or becomes competitive.
+
+**Repair.** A new distance changes no rule. My first plan was a further component with a hash of the exit's tree, so that the
+existing difference would see it. That costs a key word on every route and can collide. Instead the difference marks the
+originations next to such an exit as changed, which withdraws and floods exactly the classes that can use it.
+
+**Packets.** A *packet table* has the same format as a table of routes, with the IGP's next hops in place of the sessions. All folds
+of the analyses assume that paths end, so a router on a loop or before a router without the route selects `Originated` and is listed
+as a dead end. The alternative, teaching every fold about cycles and about matches that get shorter, would be exact for a next hop
+that has only a covering route. This one calls those packets dropped.
+
+**Sweeps.** The sweeper runs 32 failures in the lanes of one block, all with one model. Here a failure changes the model, so each
+failure gets its own and the ordinary repair.
+
+## MED
+
+With a full mesh and `advertise = minimal`, each exit hears every received route, and those depend on no selection. So elimination is
+a function of the announcements, `receive` and the IGP's partitions. It is evaluated when a block is loaded, with the reference
+evaluator, and prohibits the eliminated arcs; the MED is then cleared, and the rest is a total order. Marking originations instead
+would be simpler, but is wrong if `receive` sets the MED by link, or if a neighbor is attached to two partitions.
+
+Add-path with reflectors does not reduce like this. After the loss of a client's reflectors, the client must keep its own exit while
+the others' routes pass through it, and with two levels, who hears whom is not even transitive. So it is refused.
+
+## Checks
+
+`testing/overlay.rs` has BGP's decision process with Floyd and Warshall's distances, and shares nothing with the lowering. The engine
+agrees with it on the packet paths of random networks after events and edits of the policy and the inventory.
