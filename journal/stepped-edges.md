@@ -112,3 +112,8 @@ The profile is flat. Links that only add take 13%, sets 11%, waiting for prefetc
 | No payload for routes that no link of their router lets pass | It would save about 10%, only if the gate reads a key. Guards of edits, both audits and the shards would all have to know which payloads are valid. |
 | Three set ids in one word | 21 bits can overflow on a large network, and the engine has no way to fail. |
 | 64 lanes | It would halve the cost of everything but the rows. It changes the wire format and every mask, and doubles the cost of a narrow repair. |
+
+## Link-time optimization
+
+Fat LTO with one codegen unit took 22 CPU minutes to build. In two runs beside the default build on a busy machine, `check` of the large policy took 1.8 and 1.8 CPU seconds
+against 2.0 and 1.7, and `simulate --base` with 6,000 routers 8.9 and 7.2 against 7.8 and 8.4. That is within the noise, so it is not used.
