@@ -104,7 +104,8 @@ def allocate_prefixes(rng: random.Random, prefix_count: int) -> dict[int, list[s
         address += -address % size
         prefixes[owner].append(str(IPv4Network((address, 24 - longer_count.bit_length()))))
         for index in range(longer_count):
-            origin = rng.choice(asns) if rng.random() < 14 / 52 else owner
+            if index % 6 == 0:
+                origin = rng.choice(asns) if rng.random() < 14 / 52 else owner
             prefixes[origin].append(str(IPv4Network((address + 256 * index, 24))))
         address, count = address + size, count + 1 + longer_count
     return prefixes
