@@ -24,7 +24,7 @@ const MAX_RECHECK_ROUTER_COUNT: usize = 256;
 /// Repairs stop when they have cost more than they saved by the run of one block, and of one more in this many.
 const MAX_LOSS_FRACTION: usize = 32;
 /// A block from empty tables takes as long for this many arcs as a repair does for one extension.
-const ARCS_PER_REPAIR_EXTENSION: usize = 2;
+const ARCS_PER_REPAIR_EXTENSION: usize = 4;
 /// On a network with fewer arcs, neither way takes long.
 const MIN_FRESH_COST: usize = 4096;
 /// The budget of the repair of an exception is the number of arcs divided by this.
