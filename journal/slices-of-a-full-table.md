@@ -21,7 +21,7 @@ A diff's samples and the order of its rows must not depend on the slices. So cha
 
 A share now takes 5 to 40 ms to converge a small edit of that workload, and 0.4 to 0.5 s for a new preference of all peers.
 
-## Nesting is cheap
+## What nesting costs
 
 A slice also converges the covering prefixes of other slices. In the table of 13 May 2014 (pyasn's `ipasn` file, from Route Views), 52% of 512,621
 prefixes have a covering one, and 14% have one of another AS. With 344 of its 46,823 origin ASes in a slice, a slice needs these further ones:
@@ -31,5 +31,22 @@ prefixes have a covering one, and 14% have one of another AS. With 344 of its 46
 | unrelated to the addresses, as now | 91 | 137 |
 | each after an AS that covers it | 18 | 79 |
 
-So the second order could save a sixth of a run from empty tables, but it would lose the nearby origins within a block. It was not built. In a profile of the wide
-edit, the covering prefixes took 2% of the time.
+So the second order could save a sixth of a run from empty tables, but it would lose the nearby origins within a block. It was not built.
+
+A first profile of the wide edit gave the covering prefixes 2% of the time. That was wrong: it had lost the deep stacks. They took a third of the comparison,
+because the generator chose a foreign covering AS for each prefix, four times as many pairs of ASes as in the real table. With one for each six prefixes they take a fifth.
+
+## Dense changes
+
+That edit changes the next hop of 10 million routes in one share, and comparing them took longer than converging them. The comparison listed the changed routers of
+each covering table, also those that have a longer match, and decoded selections that it did not need. Without that, a share takes 0.99 CPU seconds instead of 1.14
+(eight repetitions, both builds at the same time). The rest is about six scalar passes over the routers for each packet class. Running them in lanes, as the first check of a base does, was not built.
+
+A repair stops when it no longer pays, by an estimate of the cost of a block from empty tables. CPU milliseconds for one share, the median of three on a busy machine:
+
+| a block costs as much as one extension for this many link directions | 2 | **4** | 8 | almost no repair |
+|---|--:|--:|--:|--:|
+| the regional policy, a region's drain | 2,156 | 1,748 | 2,061 | 1,520 |
+| the carrier's policy, a group's preference | 731 | 673 | 644 | 584 |
+| the same, a region's metric | 567 | 514 | 647 | 611 |
+| a BGP policy, a session's drain | 227 | 237 | 253 | 389 |

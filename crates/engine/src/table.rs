@@ -286,32 +286,36 @@ impl Table {
     /// tables must have the same topology.
     #[inline]
     pub fn for_each_difference(&self, other: &Table, mut visit: impl FnMut(RouterId, Selection, Selection)) {
-        let TableFormat { network, routers, bytes, .. } = &*self.format;
-        let mut visit_slots = |router_index: u32, slots: [u32; 2]| {
-            let router = routers[router_index as usize];
-            let [own, other] = slots.map(|slot| Selection::from_slot(network, router, slot));
-            visit(router, own, other);
-        };
-        let get_slots = |router_index: u32| [self, other].map(|table| table.get_slot(router_index as usize));
+        let TableFormat { network, routers, .. } = &*self.format;
+        self.for_each_differing_index(other, |index| {
+            let [own, other] =
+                [self, other].map(|table| Selection::from_slot(network, routers[index], table.get_slot(index)));
+            visit(routers[index], own, other);
+        });
+    }
+
+    /// As [`Self::for_each_difference`], but faster, because it decodes no selection.
+    #[inline]
+    pub fn for_each_differing_router(&self, other: &Table, mut visit: impl FnMut(RouterId)) {
+        self.for_each_differing_index(other, |index| visit(self.format.routers[index]));
+    }
+
+    #[inline]
+    fn for_each_differing_index(&self, other: &Table, mut visit: impl FnMut(usize)) {
+        let compare_slots = |index: usize| self.get_slot(index) ^ other.get_slot(index);
         if Arc::ptr_eq(&self.words, &other.words) {
-            for router_index in self.patch.iter().merge(&other.patch).map(|&(router_index, _)| router_index).dedup() {
-                let slots = get_slots(router_index);
-                if slots[0] != slots[1] {
-                    visit_slots(router_index, slots);
-                }
-            }
-            return;
+            let indexes = self.patch.iter().merge(&other.patch).map(|&(index, _)| index as usize).dedup();
+            return indexes.filter(|&index| compare_slots(index) != 0).for_each(visit);
         }
         for (word_index, (own_word, other_word)) in self.slot_words().iter().zip(&*other.slot_words()).enumerate() {
             let mut difference = own_word ^ other_word;
             while difference != 0 {
                 let byte_index = difference.trailing_zeros() as usize / 8;
                 difference &= !(0xff << (8 * byte_index));
-                let (router_index, shift) = bytes[8 * word_index + byte_index];
-                let slots = get_slots(router_index);
+                let (index, shift) = self.format.bytes[8 * word_index + byte_index];
                 // A hub is reported at the lowest byte that differs.
-                if (slots[0] ^ slots[1]).trailing_zeros() >= shift {
-                    visit_slots(router_index, slots);
+                if shift == 0 || compare_slots(index as usize).trailing_zeros() >= shift {
+                    visit(index as usize);
                 }
             }
         }
@@ -320,7 +324,7 @@ impl Table {
     pub(crate) fn count_differences(&self, other: &Table) -> u64 {
         let mut count = 0;
         if !std::ptr::eq(self, other) {
-            self.for_each_difference(other, |_, _, _| count += 1);
+            self.for_each_differing_index(other, |_| count += 1);
         }
         count
     }

@@ -3,6 +3,7 @@
 use crate::assertions::CheckDifference;
 use crate::diff::{NEW, OLD, SimulationPair};
 use crate::forwarding::{Forwarding, Origin, PathForest, Zones};
+use crate::groups::has_many_differences;
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::RouterId;
@@ -30,19 +31,29 @@ pub(super) fn list_heads(
     {
         return None;
     }
-    let mut routers = difference.candidates.clone();
-    for views in old.tables.iter().zip_longest(&new.tables) {
+    let max_count = new.network.router_count() / MAX_VISITED_FRACTION;
+    let mut routers = Vec::new();
+    for (depth, views) in old.tables.iter().zip_longest(&new.tables).enumerate() {
         let (old_view, view) = views.both().filter(|(old, new)| has_same_origins(old.origins, new.origins))?;
-        pair.append_changed_routers([old_view.table, view.table], &mut routers);
-        pair.append_rebalanced_routers([old_view.table, view.table], &mut routers);
+        if depth == 0 && pair.has_same_ids && has_many_differences(old_view.table, view.table, max_count) {
+            return None;
+        }
+        let mut changed = Vec::new();
+        pair.append_changed_routers([old_view.table, view.table], &mut changed);
+        pair.append_rebalanced_routers([old_view.table, view.table], &mut changed);
+        // A router that has a longer match on only one side is listed for that table.
+        let has_longer_match =
+            |router| new.tables[..depth].iter().any(|view| view.table.get_selection(router) != Selection::Prohibited);
+        routers.extend(changed.into_iter().filter(|&router| !has_longer_match(router)));
     }
+    routers.extend(&difference.candidates);
     if routers.len() > new.network.router_count() {
         return None;
     }
     routers.sort_unstable();
     routers.dedup();
-    // With one table and the same ids, each router that is listed has other members.
-    if !(pair.has_same_ids && new.tables.len() == 1 && difference.candidates.is_empty()) {
+    // With the same ids, each router that is listed for a table has another match.
+    if !(pair.has_same_ids && difference.candidates.is_empty()) {
         let has_same_match = |router: RouterId| {
             let old_router = pair.match_router(NEW, router).filter(|_| !difference.routers.contains(router.index()))?;
             let match_arc = |arc| pair.match_link(NEW, arc).filter(|_| !difference.arcs.contains(arc.index()));
@@ -63,7 +74,6 @@ pub(super) fn list_heads(
         };
         routers.retain(|&router| has_same_match(router) != Some(true));
     }
-    let max_count = new.network.router_count() / MAX_VISITED_FRACTION;
     (routers.len() <= max_count).then_some(())?;
     Zones::add_branching_heads(new, forest, &mut routers);
     (routers.len() <= max_count).then_some(routers)

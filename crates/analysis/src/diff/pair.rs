@@ -79,7 +79,7 @@ impl<'a> SimulationPair<'a> {
         match &self.translation {
             Some(translation) => translation.append_candidates(tables, routers),
             None if std::ptr::eq(tables[OLD], tables[NEW]) => {}
-            None => tables[OLD].for_each_difference(tables[NEW], |router, _, _| routers.push(router)),
+            None => tables[OLD].for_each_differing_router(tables[NEW], |router| routers.push(router)),
         }
     }
 

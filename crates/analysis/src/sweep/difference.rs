@@ -35,7 +35,7 @@ impl IntactDifference {
             let (forwardings, mut heads) =
                 ([CHANGE, BASE].map(|index| sides[index].get_forwarding(classes[index])), Vec::new());
             for (view, base_view) in forwardings[CHANGE].tables.iter().zip_eq(&forwardings[BASE].tables) {
-                view.table.for_each_difference(base_view.table, |router, _, _| heads.push(router));
+                view.table.for_each_differing_router(base_view.table, |router| heads.push(router));
                 heads.extend(view.table.list_dead_end_differences(base_view.table));
                 heads.extend(view.table.list_tie_differences(base_view.table).map(|arc| network.get_receiver(arc)));
             }

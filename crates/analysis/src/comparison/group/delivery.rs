@@ -18,6 +18,13 @@ pub(super) enum OwnerChange {
     FromOtherPrefix,
 }
 
+/// The results of [`GroupComparison::find_owner_change`] for one group, whose many paths have few endpoints.
+#[derive(Default)]
+pub(super) struct OwnerChangeCache {
+    changes: HashMap<(RouterId, RouterId), Option<OwnerChange>>,
+    last: Option<((RouterId, RouterId), Option<OwnerChange>)>,
+}
+
 impl GroupComparison<'_> {
     pub(super) fn compare_delivery(
         &self,
@@ -35,7 +42,7 @@ impl GroupComparison<'_> {
         };
         let (mut lost, mut repaired, mut dropped, mut diverted) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         let (mut origin_changed_count, mut unreachable_count) = (0, 0);
-        let (mut reassigned, mut owner_changes, mut last_result) = (Vec::new(), HashMap::default(), None);
+        let (mut reassigned, mut owner_changes) = (Vec::new(), OwnerChangeCache::default());
         for &ids in router_pairs {
             let [Some(old), Some(router)] = ids else { continue };
             if !pair.networks[NEW].is_router_live(router) {
@@ -50,16 +57,8 @@ impl GroupComparison<'_> {
                 dropped.push(Violation::new(router));
             }
             unreachable_count += u64::from(is_dropped && old_forest.is_delivered(old));
-            let find_owner_change = |endpoints| {
-                let owner_change = match last_result {
-                    Some((last_endpoints, owner_change)) if last_endpoints == endpoints => owner_change,
-                    _ => *owner_changes.entry(endpoints).or_insert_with(|| self.find_owner_change(endpoints)),
-                };
-                last_result = Some((endpoints, owner_change));
-                owner_change
-            };
             let Some((has_other_endpoint, owner_change)) =
-                self.compare_endpoints(forests, [old, router], find_owner_change)
+                self.compare_endpoints(forests, [old, router], &mut owner_changes)
             else {
                 continue;
             };
@@ -102,8 +101,15 @@ impl GroupComparison<'_> {
         &self,
         [old, new]: &[PathForest; 2],
         ids: [RouterId; 2],
-        mut find_owner_change: impl FnMut((RouterId, RouterId)) -> Option<OwnerChange>,
+        cache: &mut OwnerChangeCache,
     ) -> Option<(bool, Option<OwnerChange>)> {
+        let mut find_owner_change = |endpoints| {
+            if cache.last.is_none_or(|(last_endpoints, _)| last_endpoints != endpoints) {
+                let change = cache.changes.entry(endpoints).or_insert_with(|| self.find_owner_change(endpoints));
+                cache.last = Some((endpoints, *change));
+            }
+            cache.last?.1
+        };
         let (pair, endpoints) = (self.context.pair, old.get_endpoint(ids[OLD]).zip(new.get_endpoint(ids[NEW]))?);
         if !old.has_several_endpoints(ids[OLD]) && !new.has_several_endpoints(ids[NEW]) {
             return Some((pair.match_router(NEW, endpoints.1) != Some(endpoints.0), find_owner_change(endpoints)));
@@ -143,7 +149,7 @@ impl GroupComparison<'_> {
     }
 
     /// Returns `None` unless packets that ended at `old_endpoint` go to another owner at `endpoint`.
-    pub(super) fn find_owner_change(&self, (old_endpoint, endpoint): (RouterId, RouterId)) -> Option<OwnerChange> {
+    fn find_owner_change(&self, (old_endpoint, endpoint): (RouterId, RouterId)) -> Option<OwnerChange> {
         let [old, new] = &self.forwardings;
         let (_, origin) = new.find_origination(endpoint).filter(|_| new.delivers_at(endpoint))?;
         let (old_index, old_origin) = old.find_origination(old_endpoint)?;

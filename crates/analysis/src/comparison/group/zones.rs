@@ -5,6 +5,7 @@
 //! finding, the size of the zone is all that the reports need.
 
 use super::GroupComparison;
+use super::delivery::OwnerChangeCache;
 use crate::assertions::{CheckDifference, Checks, Margins, UNKNOWN_SUM};
 use crate::comparison::counts::{Accumulator, PathCounts};
 use crate::comparison::heads::{MAX_VISITED_FRACTION, list_heads};
@@ -94,6 +95,7 @@ impl GroupComparison<'_> {
                     .list_arcs()
                     .any(|arc| difference.arcs.contains(arc.index()))
         };
+        let mut owner_changes = OwnerChangeCache::default();
         let find_shift = |&head: &RouterId| {
             let ids = [pair.match_router(NEW, head).filter(|_| !difference.routers.contains(head.index()))?, head];
             let has_same_outcome = forests[OLD].is_delivered(ids[OLD])
@@ -104,8 +106,7 @@ impl GroupComparison<'_> {
                 && router_checks
                     .iter()
                     .all(|&index| Checks::has_same_state(checks, index, (&self.forwardings, forests), ids));
-            let (has_other_endpoint, owner_change) =
-                self.compare_endpoints(forests, ids, |endpoints| self.find_owner_change(endpoints))?;
+            let (has_other_endpoint, owner_change) = self.compare_endpoints(forests, ids, &mut owner_changes)?;
             (has_same_outcome && owner_change.is_none()).then_some(Shift { ids, delays: [0; 2], has_other_endpoint })
         };
         let mut shifts = heads.iter().map(find_shift).collect_vec();
