@@ -17,3 +17,7 @@ controller makes two more fsyncs for each rollout, which nothing waits for. Time
 `a_rollout_is_refused_if_its_last_acknowledgment_is_the_first_input_after_its_timeout` covers the commit, which the simulator now checks in every run.
 `a_rollout_is_refused_if_only_one_clock_measured_its_expiry_during_a_reboot` is expected to fail. Its files are those of a controller
 that reboots with a fast clock, which must not end a rollout.
+
+**Later.** Requiring two clocks to agree chose the unsafe side: a late deployment is a wrong result, and an early refusal costs a retry.
+The greatest estimate now counts, unless a controller kept running and has measured the age. A controller without the file estimates
+from the time of the submission.

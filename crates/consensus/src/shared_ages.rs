@@ -16,9 +16,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 pub struct RolloutAge {
     /// `Rollout::time`, which distinguishes two uses of a request ID across a restore.
     pub submission_time: Option<String>,
+    /// The time that monotonic clocks have measured.
     pub age: Duration,
-    /// Further time that only this machine's wall clock has measured.
-    pub unconfirmed_age: Duration,
+    /// Further time in which none did, such as a reboot, as wall clocks estimate it. `None` if there is no such time.
+    pub estimated_gap: Option<Duration>,
 }
 
 impl RolloutAge {
@@ -26,13 +27,21 @@ impl RolloutAge {
         Self { age: self.age.saturating_add(time.elapsed()), ..self.clone() }
     }
 
-    /// Raises the age to that of `other`, or to what both wall clocks confirm. Returns true if it has changed.
+    pub fn get_total(&self) -> Duration {
+        self.age.saturating_add(self.estimated_gap.unwrap_or_default())
+    }
+
+    /// Raises the age to that of `other`. A measurement replaces an estimate, and the greater of two estimates counts, so
+    /// that a wrong clock refuses a rollout rather than deploy it late. Returns true if it has changed.
     pub fn adopt_age(&mut self, other: &Self) -> bool {
-        let [own_total, other_total] = [&*self, other].map(|entry| entry.age.saturating_add(entry.unconfirmed_age));
-        let age = other.age.max(own_total.min(other_total));
-        let is_outdated = self.submission_time == other.submission_time && age.saturating_sub(self.age) > POLL_INTERVAL;
+        let (age, total) = (self.age.max(other.age), self.get_total().max(other.get_total()));
+        let estimated_gap = self.estimated_gap.and(other.estimated_gap).map(|_| total - age);
+        let successor = Self { age, estimated_gap, ..self.clone() };
+        let is_outdated = self.submission_time == other.submission_time
+            && (estimated_gap.is_some() != self.estimated_gap.is_some()
+                || successor.get_total() > self.get_total().saturating_add(POLL_INTERVAL));
         if is_outdated {
-            (self.age, self.unconfirmed_age) = (age, own_total.saturating_sub(age));
+            *self = successor;
         }
         is_outdated
     }
@@ -60,7 +69,7 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
-    /// Adopts the ages of the first peer that answers, and of the others too while only one clock has measured some time.
+    /// Adopts the ages of the first peer that answers, and of the others too while one is only an estimate.
     /// Returns false if no peer answers within the failure timeout.
     pub async fn confirm_ages(&self) -> bool {
         let timeout = self.network.config.settings.failure_timeout();
@@ -68,18 +77,14 @@ impl<S: ReplicatedState> Consensus<S> {
             async |peer| tokio::time::timeout(timeout, self.network.create_client(peer).fetch_ages()).await;
         let peers = self.list_controller_ids().filter(|&id| id != self.id);
         let mut responses = FuturesUnordered::from_iter(peers.map(fetch_ages));
-        let (mut has_answer, mut previous_ages) = (responses.is_empty(), BTreeMap::new());
+        let mut has_answer = responses.is_empty();
         while let Some(response) = responses.next().await {
-            let Ok(Ok(mut ages)) = response else { continue };
-            // This controller may have missed the submission, so the clocks of two peers must confirm each other here.
-            for (request_id, entry) in &mut ages {
-                previous_ages.get(request_id).inspect(|other| _ = entry.adopt_age(other));
-            }
+            let Ok(Ok(ages)) = response else { continue };
             self.adopt_ages(&ages);
-            if ages.values().chain(self.measure_ages().values()).all(|entry| entry.unconfirmed_age <= POLL_INTERVAL) {
+            if self.measure_ages().values().all(|entry| entry.estimated_gap.is_none()) {
                 return true;
             }
-            (has_answer, previous_ages) = (true, ages);
+            has_answer = true;
         }
         has_answer
     }

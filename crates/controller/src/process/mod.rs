@@ -36,7 +36,7 @@ use metaroute_transport::{ClusterConfig, DataDirectory, Endpoint, NodeId, Role, 
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
 };
 use tokio::{
     runtime::Handle,
@@ -56,6 +56,8 @@ struct Controller {
     networks: Arc<NetworkCache>,
     admission: admission::Admission,
     workers: workers::WorkerLinks,
+    /// Whether this process has applied every entry that preceded its start.
+    has_caught_up: AtomicBool,
     /// The queue of the leader's driver. It is absent or closed while this controller does not lead.
     driver: watch::Sender<Option<driver::Queue>>,
 }
@@ -123,6 +125,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         networks: Default::default(),
         admission: Default::default(),
         workers: Default::default(),
+        has_caught_up: Default::default(),
         driver: Default::default(),
     });
 

@@ -5,12 +5,14 @@ use super::Controller;
 use crate::state::Rollout;
 use futures_util::{FutureExt, future::join_all};
 use metaroute_consensus::{AgeTable, RolloutAge};
+use metaroute_protocol::Timestamp;
 use metaroute_transport::{PUBLIC_MODE, Role, write_durably};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     fs,
     path::Path,
+    sync::atomic::Ordering,
     time::{Duration, Instant, SystemTime},
 };
 use tokio::sync::watch;
@@ -42,13 +44,15 @@ impl ClockReading {
 
     /// Adds the time since `earlier` to `entry`. Only the wall clock, which may be wrong, measures it across a reboot.
     fn add_time_since(&self, earlier: &Self, entry: &mut RolloutAge) {
-        let (total, elapsed) = match (&self.uptime, &earlier.uptime) {
+        match (&self.uptime, &earlier.uptime) {
             (Some((boot_id, uptime)), Some((earlier_id, earlier_uptime))) if boot_id == earlier_id => {
-                (&mut entry.age, uptime.saturating_sub(*earlier_uptime))
+                entry.age = entry.age.saturating_add(uptime.saturating_sub(*earlier_uptime));
             }
-            _ => (&mut entry.unconfirmed_age, self.wall_time.duration_since(earlier.wall_time).unwrap_or_default()),
-        };
-        *total = total.saturating_add(elapsed);
+            _ => {
+                let elapsed = self.wall_time.duration_since(earlier.wall_time).unwrap_or_default();
+                entry.estimated_gap = Some(entry.estimated_gap.unwrap_or_default().saturating_add(elapsed));
+            }
+        }
     }
 }
 
@@ -62,22 +66,31 @@ impl Controller {
     }
 
     pub(super) fn find_rollout_age(&self, rollout: &Rollout) -> Option<Duration> {
-        Some(find_age(&self.consensus.rollout_ages.borrow(), rollout)?.age)
+        Some(find_age(&self.consensus.rollout_ages.borrow(), rollout)?.get_total())
     }
 
     /// Adopts the ages that other controllers have for the rollouts that a new leader resumes. Returns false if none answers.
     pub(super) async fn confirm_rollout_ages(&self) -> bool {
-        self.insert_new_ages();
+        self.start_measuring_ages();
         self.get_state().rollouts.iter().all(|rollout| rollout.record.is_some()) || self.consensus.confirm_ages().await
     }
 
+    /// This controller has caught up, so any further rollout was just submitted.
+    fn start_measuring_ages(&self) {
+        self.insert_new_ages();
+        self.has_caught_up.store(true, Ordering::SeqCst);
+    }
+
     fn insert_new_ages(&self) {
-        let state = self.get_state();
+        let (has_caught_up, state) = (self.has_caught_up.load(Ordering::SeqCst), self.get_state());
         self.consensus.rollout_ages.send_if_modified(|ages| {
             let new_rollouts =
                 Vec::from_iter(state.rollouts.iter().filter(|rollout| find_age(ages, rollout).is_none()));
             for rollout in &new_rollouts {
-                let entry = RolloutAge { submission_time: rollout.time.clone(), ..RolloutAge::default() };
+                let time = rollout.time.as_ref().and_then(|time| time.parse::<Timestamp>().ok());
+                let estimate = time.and_then(|time| SystemTime::from(time).elapsed().ok()).unwrap_or_default();
+                let estimated_gap = (!has_caught_up).then_some(estimate);
+                let entry = RolloutAge { submission_time: rollout.time.clone(), age: Duration::ZERO, estimated_gap };
                 ages.insert(rollout.request_id.clone(), (entry, Instant::now()));
             }
             !new_rollouts.is_empty()
@@ -97,6 +110,7 @@ impl Controller {
         while self.consensus.wait_for_current_state().await.is_err() {
             tokio::time::sleep(self.config.settings.heartbeat_interval()).await;
         }
+        self.start_measuring_ages();
         let mut applied = self.consensus.watch_state();
         loop {
             // The state is read under the lock of the table, so that it is no older than any entry.
@@ -139,7 +153,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn time_across_a_reboot_counts_as_far_as_two_clocks_agree() {
+    fn time_across_a_reboot_is_the_greatest_estimate_unless_a_controller_has_measured_it() {
         let read_clocks = |boot_id: &str, seconds| ClockReading {
             uptime: Some((boot_id.to_owned(), Duration::ZERO)),
             wall_time: SystemTime::UNIX_EPOCH + Duration::from_secs(seconds),
@@ -149,8 +163,10 @@ mod tests {
             read_clocks("new", seconds).add_time_since(&read_clocks("old", 0), &mut entry);
             entry
         });
-        assert_eq!(fast.age.as_secs(), 5);
-        assert!(fast.adopt_age(&correct) && correct.adopt_age(&fast) && !fast.adopt_age(&correct));
-        assert_eq!([correct.age.as_secs(), fast.age.as_secs()], [65, 65]);
+        assert!(correct.adopt_age(&fast) && !fast.adopt_age(&correct));
+        assert_eq!([correct.get_total().as_secs(), fast.get_total().as_secs()], [3665, 3665]);
+        let mut measured = RolloutAge { age: Duration::from_secs(65), ..RolloutAge::default() };
+        assert!(!measured.adopt_age(&fast) && fast.adopt_age(&measured));
+        assert_eq!([measured.get_total().as_secs(), fast.get_total().as_secs()], [65, 65]);
     }
 }

@@ -158,7 +158,6 @@ fn simulate_long_reboot(cluster: &TestCluster) -> (Vec<Value>, [PathBuf; 3]) {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_rollout_is_refused_if_only_one_clock_measured_its_expiry_during_a_reboot() {
     let cluster = start_without_workers();
     let (_, paths) = simulate_long_reboot(&cluster);
@@ -166,7 +165,7 @@ fn a_rollout_is_refused_if_only_one_clock_measured_its_expiry_during_a_reboot() 
     let _nodes = cluster.start_nodes(&["worker-1", "controller-1", "controller-2", "controller-3"]);
     wait_until(|| cluster.run_json(0, &[&"status"])["rollouts"] == json!([]));
     let verdict = cluster.run_command(&[&"verdict", &"job-1", &"--json"]).parse_json();
-    assert_ne!(verdict["state"], "deployed", "known issue: one clock may be wrong, so its downtime does not count");
+    assert_contains(&verdict["reason"], "passed before this leader took the rollout");
 }
 
 #[test]
