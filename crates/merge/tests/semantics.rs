@@ -535,3 +535,27 @@ fn edits_of_multipath_merge_unless_a_new_component_may_or_may_not_tie() {
         true,
     );
 }
+
+#[test]
+fn a_step_that_one_side_edits_conflicts_with_its_move_by_the_other() {
+    let base = "let y = if n.a == 1 then add 2 else keep let z = keep let x = do { y, z }";
+    let edit = ("let z = keep", "let z = if route.h > 5 then add 7 else keep");
+    assert_replacements(base, [("{ y, z }", "{ z, y }"), edit], true);
+    assert_replacements(base, [("n.a == 1", "n.a == 2"), edit], false);
+}
+
+#[test]
+fn a_vrp_that_both_sides_removed_is_not_replaced_by_a_new_filter() {
+    let create_version = |rule: &str, rows: &str| {
+        format!(
+            "policy p = filter(h) {{ deny rpki_invalid(\"v.csv\", n.a) {rule} }}\
+             |v.csv|ASN,IP Prefix,Max Length\nAS1,1::/16,16\n{rows}"
+        )
+    };
+    let (filter, base) = ("deny n.b == 7 and not prefix in [9::/16]", create_version("", "AS1,2::/16,16\n"));
+    let refreshed = create_version("", "AS1,3::/16,16\n");
+    assert_conflict("@", [&base, &refreshed, &create_version(filter, "AS1,4::/16,16\n")], false);
+    // The filter does replace a rule that both sides removed.
+    let base = create_version("deny prefix in [5::/16]", "AS1,2::/16,16\n");
+    assert_conflict("@", [&base, &refreshed, &create_version(filter, "AS1,4::/16,16\n")], true);
+}

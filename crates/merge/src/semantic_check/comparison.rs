@@ -88,6 +88,9 @@ impl<'a> Comparison<'a> {
             if !is_changed && !self.join_similar_steps() {
                 break;
             }
+            if projection == Projection::Operations && !self.keeps_order_of_new_steps(budget)? {
+                return Ok(Progress::Incorrect);
+            }
             let (common, mut is_converted) = (self.remove_common_steps(), false);
             if projection == Projection::Operations
                 && merge_value([&common[BASE], &common[LOCAL], &common[DEPLOYED]]) != Some(&common[MERGED])
@@ -138,6 +141,24 @@ impl<'a> Comparison<'a> {
     fn has_new_route_limit(&self) -> bool {
         self.steps[BASE].iter().all(|step| step.get_inputs() & ROUTE_LIMIT == 0)
             && self.steps[LOCAL].iter().chain(&self.steps[DEPLOYED]).any(|step| step.get_inputs() == ROUTE_LIMIT)
+    }
+
+    /// Whether the merge runs each step that only one side has before and after the same steps as that side does.
+    fn keeps_order_of_new_steps(&self, budget: &mut Budget) -> Result<bool, BudgetExceeded> {
+        let (counts, hashes) = (self.count_steps(), self.list_hashes());
+        for side in [LOCAL, DEPLOYED] {
+            let is_shared = |hash: &&u64| counts[hash][side] == 1 && counts[hash][MERGED] == 1;
+            let [own, merged] = [side, MERGED].map(|version| hashes[version].iter().filter(is_shared).collect_vec());
+            let is_new = |hash: &&u64| counts[hash][BASE] == 0 && counts[hash][LOCAL + DEPLOYED - side] == 0;
+            for index in own.iter().positions(is_new).take_while(|_| own != merged) {
+                budget.count_visits(own.len())?;
+                let [own_steps, merged_steps] = [&own, &merged].map(|steps| HashSet::from_iter(&steps[..index]));
+                if own[index] != merged[index] || own_steps != merged_steps {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
     }
 
     /// Returns the hashes of the steps that all versions had, in the order of each.

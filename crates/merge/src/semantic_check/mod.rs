@@ -19,6 +19,7 @@ mod step;
 mod version;
 
 use crate::conflict::{MERGED, merge_value};
+use crate::source_merge::apply_common_refreshes;
 use crate::{MergeVersions, has_changed_files};
 use assumptions::Assumptions;
 use comparison::{Comparison, Progress};
@@ -106,7 +107,17 @@ impl MergeChecker {
         let MergeVersions { base, local, deployed } = &self.0;
         let versions = [&**base, local, deployed, &Version::new(merged.clone(), vec![deployed.clone(), local.clone()])];
         let violation = find_violation(versions, network, scope).unwrap_or(Some(Violation::TooComplex));
-        violation.map_or(Ok(()), |violation| Err(violation.to_conflict(versions).into()))
+        let Some(violation) = violation else { return Ok(()) };
+        // Only a conflict pays for the second base.
+        let [base, local, deployed, merged] = versions;
+        let [base_files, local_files, deployed_files] = [base, local, deployed].map(|version| &version.policy.sources);
+        let refreshed =
+            apply_common_refreshes(MergeVersions { base: base_files, local: local_files, deployed: deployed_files });
+        let is_correct = refreshed.and_then(|sources| compile_uncached(&sources).ok()).is_some_and(|policy| {
+            let versions = [&Version::new(policy, vec![self.0.base.clone()]), local, deployed, merged];
+            matches!(find_violation(versions, network, scope), Ok(None))
+        });
+        if is_correct { Ok(()) } else { Err(violation.to_conflict(versions).into()) }
     }
 }
 

@@ -25,6 +25,7 @@ use itertools::Itertools;
 use merger::{Merger, Output};
 use metaroute_policy::syntax::{parse_module, parse_prefix_file};
 use metaroute_policy::{DataFile, SourceText, Sources};
+pub(crate) use records::apply_common_refreshes;
 use std::collections::BTreeMap;
 use tree::Tree;
 

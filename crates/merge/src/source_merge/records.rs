@@ -2,9 +2,9 @@
 
 use super::blocks::Blocks;
 use crate::conflict::{MAX_CONFLICT_COUNT, merge_value};
-use crate::{Conflict, Excerpt, Merge};
+use crate::{Conflict, Excerpt, Merge, MergeVersions};
 use itertools::Itertools;
-use metaroute_policy::{DataFile, DataRecord, SourceText};
+use metaroute_policy::{DataFile, DataFormat, DataRecord, SourceText, Sources};
 use std::collections::BTreeSet;
 
 /// Merges the data file `name`. The error is a conflict of the whole file.
@@ -46,6 +46,26 @@ pub(super) fn merge_records(name: &str, texts: [&str; 3]) -> Result<Merge<Source
         Ok(_) => Err(Conflict::describe_file(name, super::CHECK_FAILURE)),
         Err(cause) => Err(Conflict::describe_file(name, &format!("after both edits, {cause}"))),
     }
+}
+
+/// Returns `base` with the RPKI records that both sides added or removed, or `None` if there are none.
+///
+/// Those changes are the validator's and neither author's, so no rule that one side added replaces them.
+pub(crate) fn apply_common_refreshes(
+    MergeVersions { base, local, deployed }: MergeVersions<&Sources>,
+) -> Option<Sources> {
+    let refresh_file = |(name, text): (&String, &SourceText)| {
+        let sides = [local.files.get(name)?, deployed.files.get(name)?];
+        (super::is_export(name) && !sides.contains(&text)).then_some(())?;
+        let [old, local, deployed] = [text, sides[0], sides[1]].map(|text| DataFile::parse(name, &text.to_text()).ok());
+        let old = old.filter(|file| matches!(file.format, DataFormat::VrpCsv | DataFormat::VrpJson))?;
+        let common = &(&old.records ^ &local?.records) & &(&old.records ^ &deployed?.records);
+        (!common.is_empty()).then(|| (name.clone(), DataFile { records: &old.records ^ &common, ..old }.render()))
+    };
+    let (refreshed, mut sources) = (base.files.iter().filter_map(refresh_file).collect_vec(), base.clone());
+    (!refreshed.is_empty()).then_some(())?;
+    refreshed.into_iter().for_each(|(name, text)| _ = sources.files.insert(name, text.into()));
+    Some(sources)
 }
 
 /// Whether `merged` differs from each side by exactly what only the other side changed.
