@@ -1,4 +1,4 @@
-# Three damaged files are also valid ones (open)
+# Three damaged files are also valid ones
 
 Found by independent tests of 0.5.0 and of its fixes. A reader sees only the bytes, and each of these has a correct reading.
 
@@ -11,5 +11,5 @@ Found by independent tests of 0.5.0 and of its fixes. A reader sees only the byt
 What differs from a valid file is refused already: a row that is too long, an export that ends inside a row, and a swallowed
 router that has a link or a prefix. An export in JSON shows any truncation.
 
-**Tests.** These are expected to fail: `a_split_number_before_a_column_of_numbers_is_not_silently_misread`,
-`rpki_export_that_ends_between_two_rows_is_refused` and `stray_quotes_do_not_silently_join_two_unlinked_routers`.
+**Decision.** A valid file is read by its format, and the manual says so for the first two. A warning for the first would appear for
+almost every inventory. The third is rare in valid files, so it gets a warning, which quoting every cell of the row removes.

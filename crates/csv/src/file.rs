@@ -6,6 +6,7 @@ use crate::{CsvProblem, RowProblem};
 use csv::{ByteRecord, ReaderBuilder, Terminator};
 use itertools::Itertools;
 use rayon::prelude::*;
+use std::sync::{Mutex, PoisonError};
 use std::{borrow::Cow, collections::BTreeMap, io::Cursor, marker::PhantomData};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
@@ -31,6 +32,7 @@ pub struct CsvFile<'a, P> {
     checks_quotes: bool,
     is_known_key: Option<KeyPredicate<'a>>,
     address_index: Option<usize>,
+    warnings: Mutex<BTreeMap<u32, CsvProblem>>,
     problem_type: PhantomData<fn() -> P>,
 }
 
@@ -116,9 +118,13 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         Self { address_index: Some(self.required_indexes[index]), ..self }
     }
 
-    /// Returns, by line, a [`CsvProblem::PossibleSplitNumber`] for each row that has been read and has two valid readings.
+    /// Returns, by line, a problem for each row that has been read and has two valid readings.
     pub fn list_warnings(&self) -> BTreeMap<u32, CsvProblem> {
-        self.number_layout.as_ref().map(NumberLayout::list_warnings).unwrap_or_default()
+        self.warnings.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn add_warning(&self, line: u32, warning: CsvProblem) {
+        self.warnings.lock().unwrap_or_else(PoisonError::into_inner).entry(line).or_insert(warning);
     }
 
     fn list_records(&self) -> impl Iterator<Item = ByteRecord> {
@@ -189,6 +195,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
             checks_quotes,
             is_known_key: None,
             address_index: None,
+            warnings: Mutex::default(),
             problem_type: PhantomData,
         }))
     }
@@ -259,8 +266,11 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
             let first_line = start.line() + source.bytes().take_while(|&byte| byte == b'\n').count() as u64;
             let row = Row::new(chunk.first_line + first_line as u32 - 1, &record, &self.required_indexes);
             let mut process_row = || {
-                if self.checks_quotes && (end.byte() as usize == chunk.text.len() || end.line() > first_line + 1) {
-                    check_quotes([original, source], &record, &format)?;
+                if self.checks_quotes
+                    && (end.byte() as usize == chunk.text.len() || end.line() > first_line + 1)
+                    && check_quotes([original, source], &record, &format)?
+                {
+                    self.add_warning(row.line, CsvProblem::PossibleQuotedRows);
                 }
                 if self.is_ignored(&row)? {
                     return Ok(());
@@ -269,7 +279,8 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
                     return Err(CsvProblem::ExtraCell(cell.to_owned()).into());
                 }
                 if let Some(layout) = &self.number_layout {
-                    layout.check_row(&self.columns, &record, row.line, source, || self.list_records())?;
+                    let warn = |warning| self.add_warning(row.line, warning);
+                    layout.check_row(&self.columns, &record, warn, source, || self.list_records())?;
                 }
                 visit(&row)
             };

@@ -30,6 +30,11 @@ pub enum CsvProblem {
         "{text} is read as two cells, but {column} has no other number; write one number without the comma, or two in quotes"
     )]
     PossibleSplitNumber { text: String, column: String },
+    /// A warning too.
+    #[error(
+        "a pair of quotes joins several lines into one cell; remove the quotes if they are rows, or else quote every cell of the row"
+    )]
+    PossibleQuotedRows,
     #[error(
         "{column} is {text:?}, whose point may separate thousands in a file that is not comma-separated; write {} or {text}0",
         text.replace('.', "")

@@ -142,19 +142,19 @@ impl RowFormat<'_> {
 }
 
 /// Checks the cells of `record` that span several lines. `original` is its text in the file, and `source` is that text
-/// after [`move_padding_into_quotes`].
+/// after [`move_padding_into_quotes`]. Returns whether a line within such a cell may still be a row with a new key.
 pub(super) fn check_quotes(
     [original, source]: [&str; 2],
     record: &ByteRecord,
     format: &RowFormat,
-) -> Result<(), CsvProblem> {
+) -> Result<bool, CsvProblem> {
     let mut raw_cells = list_raw_cells(source.trim_start_matches('\n').as_bytes(), format.delimiter);
     let delimiter = char::from(format.delimiter);
     let mut multiline_cells = record.iter().enumerate().filter(|(_, cell)| cell.contains(&b'\n')).peekable();
     if multiline_cells.peek().is_none() {
         let ends_with_lone_quote = source.strip_suffix('"').is_some_and(|rest| rest.ends_with(delimiter))
             && record.iter().next_back().is_some_and(<[u8]>::is_empty);
-        return if ends_with_lone_quote { Err(CsvProblem::UnclosedQuote) } else { Ok(()) };
+        return if ends_with_lone_quote { Err(CsvProblem::UnclosedQuote) } else { Ok(false) };
     }
     let mut remaining = source;
     for (index, cell) in multiline_cells.clone() {
@@ -172,13 +172,14 @@ pub(super) fn check_quotes(
     }
     // A writer that quotes every cell leaves no stray quote.
     if record.len() > 1 && raw_cells.all(|cell| cell.quote_offset.is_some()) {
-        return Ok(());
+        return Ok(false);
     }
     let cells = record.iter().map(|cell| str::from_utf8(cell).expect("the cells of a text are text")).collect_vec();
+    let has_delimited_line = |cell: &&str| cell.lines().skip(1).any(|line| line.contains(delimiter));
     match multiline_cells
         .any(|(index, _)| index < format.column_count && format.has_quoted_rows(&cells, index, original != source))
     {
         true => Err(CsvProblem::QuotedRows),
-        false => Ok(()),
+        false => Ok(format.is_known_key.is_none() && cells.iter().any(has_delimited_line)),
     }
 }

@@ -3,8 +3,7 @@
 use crate::CsvProblem;
 use crate::quotes::list_raw_cells;
 use csv::ByteRecord;
-use std::collections::BTreeMap;
-use std::sync::{Mutex, OnceLock, PoisonError};
+use std::sync::OnceLock;
 
 const SAMPLE_ROW_COUNT: usize = 100;
 const FREE_TEXT_COLUMNS: [&str; 5] = ["note", "comment", "description", "remark", "spare"];
@@ -15,7 +14,6 @@ pub(super) struct NumberLayout {
     candidates: Vec<(usize, OnceLock<ColumnContent>)>,
     /// A longer row has more delimiters than the header and the first rows.
     cell_count: usize,
-    warnings: Mutex<BTreeMap<u32, CsvProblem>>,
 }
 
 /// The content of a column, apart from the cells that may be the end of a split number.
@@ -35,15 +33,7 @@ impl NumberLayout {
             .filter(|&index| !required_indexes.contains(&index) && !required_indexes.contains(&(index - 1)));
         let plain_rows = rows.take(SAMPLE_ROW_COUNT).filter(|row| !indexes.clone().any(|index| is_grouped(row, index)));
         let cell_count = plain_rows.map(|row| row.len()).min().unwrap_or(0).max(columns.len());
-        Self {
-            candidates: indexes.map(|index| (index, OnceLock::new())).collect(),
-            cell_count,
-            warnings: Mutex::default(),
-        }
-    }
-
-    pub(super) fn list_warnings(&self) -> BTreeMap<u32, CsvProblem> {
-        self.warnings.lock().unwrap_or_else(PoisonError::into_inner).clone()
+        Self { candidates: indexes.map(|index| (index, OnceLock::new())).collect(), cell_count }
     }
 
     /// `source` is the text of `row`, and `list_rows` yields every row of the file.
@@ -52,7 +42,7 @@ impl NumberLayout {
         &self,
         columns: &[String],
         row: &ByteRecord,
-        line: u32,
+        warn: impl Fn(CsvProblem),
         source: &str,
         list_rows: impl Fn() -> I,
     ) -> Result<(), CsvProblem> {
@@ -70,9 +60,7 @@ impl NumberLayout {
                 Some(ColumnContent::Empty | ColumnContent::OnlyDigitGroups) => pair[1] == b"000",
             };
             if matches!(content, Some(ColumnContent::Empty)) && is_unquoted(*index) {
-                let warning =
-                    CsvProblem::PossibleSplitNumber { text: join_pair(pair), column: columns[*index].clone() };
-                self.warnings.lock().unwrap_or_else(PoisonError::into_inner).entry(line).or_insert(warning);
+                warn(CsvProblem::PossibleSplitNumber { text: join_pair(pair), column: columns[*index].clone() });
             }
             let is_ambiguous =
                 columns[*index].is_empty() || (row.len() > self.cell_count && pair[1].len() <= 3) || is_misplaced;

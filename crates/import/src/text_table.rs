@@ -3,7 +3,7 @@
 use crate::error::ParseError;
 use crate::prefix_table::PrefixTable;
 use itertools::Itertools;
-use metaroute_network::{list_content_lines, parse_integer, parse_prefix};
+use metaroute_network::{list_content_lines, normalize_line_ends, parse_integer, parse_prefix};
 
 /// The names that the origin column may have without `--origin-column`.
 const DEFAULT_ORIGIN_COLUMNS: [&str; 2] = ["asn", "origin_as"];
@@ -41,10 +41,15 @@ impl Header {
         Ok(Self { delimiter, column_count: names.len(), length_index, origin_index })
     }
 
-    /// Returns a row as a table without a header has it, or `None` if it does not fit.
-    fn select_cells(&self, content: &str) -> Option<String> {
+    /// Returns a row as a table without a header has it, or `None` if it does not fit. A missing cell could shift the origin.
+    ///
+    /// `content` lacks the tabs with which `line` ends.
+    fn select_cells(&self, content: &str, line: &str) -> Option<String> {
         let cells = split_cells(content, self.delimiter);
-        let origins = cells.get(self.origin_index).filter(|_| cells.len() <= self.column_count)?;
+        let end = if self.delimiter == Some('\t') { line } else { content };
+        let empty_count = end.chars().rev().take_while(|&character| Some(character) == self.delimiter).count();
+        let fits = (cells.len()..=cells.len() + empty_count).contains(&self.column_count);
+        let origins = cells.get(self.origin_index).filter(|_| fits)?;
         Some(match cells[0].contains('/') {
             true => format!("{} {origins}", cells[0]),
             false => format!("{}/{} {origins}", cells[0], cells.get(self.length_index?)?),
@@ -77,7 +82,9 @@ fn count_last_fields(content: &str) -> usize {
 /// Parses lines of `PREFIX ASN` (pyasn) or `ADDRESS LENGTH ASN` (CAIDA pfx2as), with any number of origins.
 pub(crate) fn parse_text_table(text: &str, origin_column: Option<&str>) -> Result<PrefixTable, ParseError> {
     let (mut table, mut header) = (PrefixTable::new(), None);
-    for (line, content) in list_content_lines(text).into_iter().filter(|(_, content)| !content.starts_with(';')) {
+    let text = normalize_line_ends(text);
+    let lines = text.lines().collect_vec();
+    for (line, content) in list_content_lines(&text).into_iter().filter(|(_, content)| !content.starts_with(';')) {
         if split_fields(&content).first().is_some_and(|field| field.eq_ignore_ascii_case("prefix")) {
             let result = Header::parse(&content, origin_column);
             header = Some(result.map_err(|expected| ParseError::from_mismatch(line, expected, &content))?);
@@ -92,7 +99,7 @@ pub(crate) fn parse_text_table(text: &str, origin_column: Option<&str>) -> Resul
         }
         let content = match &header {
             Some(header) => header
-                .select_cells(&content)
+                .select_cells(&content, lines[line as usize - 1])
                 .ok_or_else(|| ParseError::from_mismatch(line, "a row with the columns of the header", &content))?,
             None => content,
         };

@@ -8,6 +8,8 @@ const TOPOLOGY: &str = "1|2|-1\n1|3|-1\n1|24|-1";
 fn only_the_origin_column_has_origins() {
     for (table, expected) in [
         ("prefix\tasn\tpeers\n192.0.2.0/24\t2\t3", "AS2"),
+        ("prefix\tasn\tpeers\n192.0.2.0/24\t2\t\r\n", "AS2"),
+        ("prefix,asn,peers\n192.0.2.0/24,2,", "AS2"),
         ("prefix,max_length,asn\n192.0.2.0/24,24,2", "AS2"),
         ("Prefix,Origin AS,Name\n192.0.2.0/24,\"2,3\",\"Example, Inc.\"", "AS2 AS3"),
         ("prefix length asn\n192.0.2.0  24  2_3", "AS2 AS3"),
@@ -68,6 +70,8 @@ fn further_columns_need_one_delimiter() {
     for table in [
         "prefix\tasn\tpeers\n192.0.2.0/24\t\t2\t3",
         "prefix\tpeers\tasn\n192.0.2.0/24 3 2",
+        "prefix,next_hop,asn,peers\n192.0.2.0/24,2,3",
+        "prefix\tasn\tpeers\n192.0.2.0/24\t3",
         "prefix asn\n192.0.2.0/24 2 3",
         "prefix,asn\n192.0.2.0/24,2,3",
     ] {

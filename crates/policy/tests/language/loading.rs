@@ -192,17 +192,6 @@ fn rpki_export_that_ends_inside_a_row_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn rpki_export_that_ends_between_two_rows_is_refused() {
-    let policy = build_filter("attribute router.asn: 1..9", "deny rpki_invalid(\"vrps.csv\", router.asn)");
-    let export = "ASN,IP Prefix,Max Length,Trust Anchor\nAS1,10.0.0.0/8,8,ripe\nAS2,10.1.0.0/16,24,ripe\n";
-    let [complete, truncated] = [export, &export[..export.find("AS2").unwrap()]]
-        .map(|text| compile_submission(&load_files(&[("main.mr", &policy), ("vrps.csv", text)], |text| text.into())));
-    complete.unwrap();
-    assert!(truncated.is_err(), "known issue: the first rows are read as a complete export");
-}
-
-#[test]
 fn two_unicode_forms_of_a_symbol_are_refused_unless_the_policy_is_stored() {
     let create_sources = |first: &str, second: &str| {
         let rule = format!("deny neighbor.name == \"{first}\" or router.name == \"{second}\"");
