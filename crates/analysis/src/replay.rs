@@ -14,7 +14,7 @@ pub(crate) const ELIMINATION_REASON: &str = "eliminated by a better MED from the
 pub(crate) struct PathEvaluator {
     pub(crate) policy: Arc<Policy>,
     pub(crate) network: Network,
-    bindings: Bindings,
+    pub(crate) bindings: Bindings,
     guards: GuardIndex,
 }
 

@@ -17,7 +17,6 @@ mod member_search;
 mod multipath;
 mod old_generation;
 mod originations;
-mod parallel_links;
 mod predicate;
 mod prefix_sets;
 mod rank;
@@ -30,7 +29,7 @@ use encoding::Encoding;
 use manifest::{Generation, Manifest};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::ir::Translator;
-use metaroute_policy::{Diagnostic, Diagnostics, Policy, Scope};
+use metaroute_policy::{Diagnostic, Diagnostics, Policy};
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
@@ -94,10 +93,8 @@ impl<'a> Export<'a> {
             .map_err(|diagnostic| refuse_policy(*diagnostic))?;
         encoding::check_symbol_codes(bindings.symbols())?;
         addresses::check_prefixes(network)?;
-        let link_attributes = program.attributes.iter().filter(|attribute| attribute.scope == Scope::Link);
-        let link_columns: Vec<_> = link_attributes.filter_map(|attribute| attribute.get_column()).collect();
         let (router_numbers, links) =
-            (manifest.assign_router_numbers(network), manifest.links.identify_links(network, &link_columns)?);
+            (manifest.assign_router_numbers(network), manifest.links.identify_links(network)?);
         let own_routes = originations::list_own_routes(program, &translator, network, &bindings);
         let merging = program.multipath.filter(|multipath| multipath.max_link_count > 1).map(|multipath| {
             let inputs = (&**program, network, &bindings);

@@ -1,9 +1,8 @@
 //! The identity of links between exports. A link's number gives its session name and its default addresses.
 
 use crate::ExportError;
-use crate::parallel_links::{Cells, KnownLink, ParallelLinks, normalize_cells};
 use itertools::Itertools;
-use metaroute_network::{ArcId, Network, parse_integer};
+use metaroute_network::{ArcId, LinkCells, LinkEvidence, Network, match_links, parse_integer};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashSet};
 
@@ -47,8 +46,11 @@ struct Row<'a> {
 
 impl Row<'_> {
     /// Normalizes the `cells` of a row between the same routers, whose `router` column is `router`.
-    fn orient_cells(&self, cells: &[String], router: &str) -> Cells {
-        normalize_cells(cells, self.ends.split(' ').next() != Some(router))
+    fn orient_cells(&self, cells: &[String], router: &str) -> LinkCells {
+        LinkCells::from_row(
+            cells.iter().filter_map(|pair| pair.split_once('=')),
+            self.ends.split(' ').next() != Some(router),
+        )
     }
 }
 
@@ -58,11 +60,7 @@ impl LinkRecords {
     }
 
     /// Returns the identity of each link, and records it. New links get the next numbers, in row order.
-    pub(crate) fn identify_links(
-        &mut self,
-        network: &Network,
-        declared_columns: &[&str],
-    ) -> Result<Vec<LinkIdentity>, ExportError> {
+    pub(crate) fn identify_links(&mut self, network: &Network) -> Result<Vec<LinkIdentity>, ExportError> {
         let rows = list_rows(network)?;
         let given_numbers: HashSet<_> = rows.iter().filter_map(|row| row.given_number).collect();
         let recorded_numbers = self.0.values().flatten().map(|record| &record.number);
@@ -71,7 +69,7 @@ impl LinkRecords {
         let groups = rows.iter().into_group_map_by(|row| &row.ends);
         for (ends, group) in groups.into_iter().sorted_unstable_by_key(|&(ends, _)| ends) {
             let records = self.0.get(ends).map_or(&[][..], Vec::as_slice);
-            let matches = match_rows(&group, records, &given_numbers, declared_columns)
+            let matches = match_rows(&group, records, &given_numbers)
                 .map_err(|message| create_link_error(network, group[0].arc, &message))?;
             group.iter().zip(matches).for_each(|(row, number)| numbers[row.arc.link().index()] = number);
         }
@@ -134,30 +132,36 @@ fn list_rows(network: &Network) -> Result<Vec<Row<'_>>, ExportError> {
 }
 
 /// Returns the number of each of the parallel `rows`, or `None` for a new link.
-fn match_rows(
-    rows: &[&Row],
-    records: &[LinkRecord],
-    given_numbers: &HashSet<u32>,
-    declared_columns: &[&str],
-) -> Result<Vec<Option<u32>>, String> {
+fn match_rows(rows: &[&Row], records: &[LinkRecord], given_numbers: &HashSet<u32>) -> Result<Vec<Option<u32>>, String> {
     let cells = rows.iter().map(|row| row.orient_cells(&row.cells, row.router)).collect_vec();
     let [exported, removed] = [false, true].map(|is_removed| {
         let records = records.iter().enumerate().filter(|(_, record)| record.is_removed == is_removed);
-        records
-            .map(|(index, record)| KnownLink {
-                number: record.number,
-                cells: orient_record(record, index, rows, &cells),
-            })
-            .collect()
+        records.map(|(index, record)| (record.number, orient_record(record, index, rows, &cells))).collect_vec()
     });
-    let links = ParallelLinks { rows: cells, exported, removed, declared_columns };
-    let exported_numbers = links.exported.iter().map(|link| link.number).collect_vec();
+    let exported_numbers = exported.iter().map(|link| link.0).collect_vec();
+    // Completes `numbers` without using `reserved`, unless the rows are ambiguous.
+    let complete_numbers = |mut numbers: Vec<Option<u32>>, reserved: &HashSet<u32>| {
+        let links = exported.iter().filter(|link| !reserved.contains(&link.0)).collect_vec();
+        let indexes = numbers.iter().positions(Option::is_none).collect_vec();
+        let old = links.iter().map(|link| link.1.clone().unwrap_or_default()).collect_vec();
+        let new = indexes.iter().map(|&index| cells[index].clone()).collect_vec();
+        let matches = match_links([&old, &new], LinkEvidence::CellsAndPosition);
+        matches.pairs.iter().for_each(|&[old, new]| numbers[indexes[new]] = Some(links[old].0));
+        // A link that returns gets its number again.
+        for index in numbers.iter().positions(Option::is_none).collect_vec() {
+            let is_only_link = rows.len() == 1 && records.len() == 1;
+            let mut links =
+                removed.iter().filter(|link| !reserved.contains(&link.0) && !numbers.contains(&Some(link.0)));
+            let link = links.find(|link| is_only_link || link.1.as_ref().is_none_or(|old| *old == cells[index]));
+            numbers[index] = link.map(|link| link.0);
+        }
+        (!matches.is_ambiguous()).then_some(numbers)
+    };
 
     // A given number must not displace the link that has it.
-    let inferred_numbers = links.match_rows(vec![None; rows.len()], &HashSet::new()).unwrap_or_default();
-    for (index, number) in inferred_numbers.into_iter().enumerate() {
+    for (index, number) in complete_numbers(vec![None; rows.len()], &HashSet::new()).into_iter().flatten().enumerate() {
         let is_given_to_equal_row =
-            rows.iter().zip(&links.rows).any(|(row, cells)| row.given_number == number && *cells == links.rows[index]);
+            rows.iter().zip(&cells).any(|(row, row_cells)| row.given_number == number && *row_cells == cells[index]);
         if let Some(number) =
             number.filter(|number| given_numbers.contains(number) && exported_numbers.contains(number))
             && rows[index].given_number.is_none()
@@ -169,7 +173,7 @@ fn match_rows(
             ));
         }
     }
-    links.match_rows(rows.iter().map(|row| row.given_number).collect(), given_numbers).ok_or_else(|| {
+    complete_numbers(rows.iter().map(|row| row.given_number).collect(), given_numbers).ok_or_else(|| {
         format!(
             "the rows do not show which of the parallel links they are; the last export numbered them {}, in row order; \
              give each remaining link its number in the column `{NUMBER_COLUMN}`",
@@ -181,7 +185,7 @@ fn match_rows(
 /// Returns the normalized cells of `record`, which was row `index`. `row_cells` are those of `rows`.
 ///
 /// Format 2 did not store the direction of a row. It is that of the link's first export, unless `rows` show otherwise.
-fn orient_record(record: &LinkRecord, index: usize, rows: &[&Row], row_cells: &[Cells]) -> Option<Cells> {
+fn orient_record(record: &LinkRecord, index: usize, rows: &[&Row], row_cells: &[LinkCells]) -> Option<LinkCells> {
     let cells = record.cells.as_ref()?;
     let find_router = |row: &&Row| (row.cells == *cells).then(|| row.router.to_owned());
     let original = rows[0].orient_cells(cells, record.even_router.as_ref()?);

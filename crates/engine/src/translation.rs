@@ -5,13 +5,16 @@ use crate::table::{FIRST_ARC_SLOT, PROHIBITED_SLOT, TableFormat};
 use crate::ties::Ties;
 use crate::{Selection, Table};
 use itertools::Itertools;
-use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, Network, RouterId, match_bundles};
 use std::{ops::Range, sync::Arc};
 
 /// A schedule is learned again if more than one router in this many is new.
 const MAX_ADDED_FRACTION: usize = 16;
 
-/// Matches routers by name, destinations by prefix, and arcs by their ends and their order among parallel links.
+/// Matches routers by name, destinations by prefix, and arcs by their ends.
+///
+/// Any match of parallel links that keeps their order is correct, because a repair compares what the matched arcs do. They
+/// match by position, and by [`match_bundles`] if their number changes, so that removing one repairs no route of the others.
 pub(crate) struct Translation<'a> {
     old: &'a Network,
     new: &'a Network,
@@ -126,13 +129,24 @@ impl Maps {
         let old_routers = old.list_routers();
         let routers = old_routers.clone().map(|router| new.find_router(old.get_router_name(router))).collect_vec();
         let (mut arcs, mut slots) = (vec![None; new.arc_count()], vec![PROHIBITED_SLOT; old.arc_count()]);
+        let mut new_slots = vec![PROHIBITED_SLOT; new.arc_count()];
+        for (slot, arc) in new.list_routers().flat_map(|router| (FIRST_ARC_SLOT..).zip(new.get_incoming_arcs(router))) {
+            new_slots[arc.index()] = slot;
+        }
         for (old_router, router) in old_routers.clone().zip(&routers) {
-            let new_arcs = (FIRST_ARC_SLOT..).zip(router.map_or(&[][..], |router| new.get_incoming_arcs(router)));
-            let get_sender = |&arc| Some((arc, routers[old.get_sender(arc).index()]?));
-            let old_arcs = old.get_incoming_arcs(old_router).iter().filter_map(get_sender);
-            let pairs = old_arcs.merge_join_by(new_arcs, |(_, sender), (_, arc)| sender.cmp(&new.get_sender(**arc)));
-            for ((old_arc, _), (slot, &arc)) in pairs.filter_map(|pair| pair.both()) {
-                (arcs[arc.index()], slots[old_arc.index()]) = (Some(old_arc), slot);
+            let Some(router) = *router else { continue };
+            for bundle in old.get_incoming_arcs(old_router).chunk_by(|&a, &b| old.get_sender(a) == old.get_sender(b)) {
+                let Some(sender) = routers[old.get_sender(bundle[0]).index()] else { continue };
+                let new_bundle = new.find_arcs(router, sender);
+                let mut add_pair = |[old_arc, arc]: [ArcId; 2]| {
+                    (arcs[arc.index()], slots[old_arc.index()]) = (Some(old_arc), new_slots[arc.index()]);
+                };
+                let pairs =
+                    (bundle.len() != new_bundle.len()).then(|| match_bundles([old, new], [bundle, new_bundle]).pairs);
+                match pairs.filter(|pairs| pairs.iter().sorted().map(|pair| pair[1]).is_sorted()) {
+                    Some(pairs) => pairs.into_iter().for_each(add_pair),
+                    None => bundle.iter().zip(new_bundle).for_each(|(&old_arc, &arc)| add_pair([old_arc, arc])),
+                }
             }
         }
         let is_regular = |router: RouterId| {

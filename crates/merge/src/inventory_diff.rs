@@ -1,11 +1,11 @@
 //! The summary of the difference between two inventories.
 
 use crate::conflict::MAX_EXCERPT_BYTES;
-use crate::inventory_merge::{align_cells, align_rows};
+use crate::inventory_merge::{align_cells, align_rows, match_rows};
 use crate::source_diff::abbreviate_text;
 use itertools::EitherOrBoth::{self, Both, Left, Right};
 use itertools::Itertools;
-use metaroute_network::{InventoryRow, Network, Table};
+use metaroute_network::{InventoryRow, LinkEvidence, Network, Table};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use utoipa::ToSchema;
@@ -41,15 +41,9 @@ impl TableDiff {
             let columns = from.columns.iter().filter(|column| !to.columns.contains(column));
             diff.samples.extend(columns.map(|column| format!("{verb} the column {column}")).take(MAX_SAMPLE_COUNT));
         }
-        for [mut old_rows, mut new_rows] in align_rows([old, new]).into_iter().filter(|[old, new]| old != new) {
-            // Equal parallel links cancel, unless only their order differs.
-            if old_rows.len() != new_rows.len() {
-                old_rows.retain(|row| {
-                    new_rows.iter().position(|other| other == row).map(|index| new_rows.remove(index)).is_none()
-                });
-            }
+        for [old_rows, new_rows] in align_rows([old, new]).into_iter().filter(|[old, new]| old != new) {
             for pair in
-                old_rows.into_iter().zip_longest(new_rows).filter(|pair| !matches!(pair, Both(old, new) if old == new))
+                pair_rows(old_rows, new_rows).into_iter().filter(|pair| !matches!(pair, Both(old, new) if old == new))
             {
                 match pair {
                     Left(_) => diff.removed_count += 1,
@@ -77,6 +71,21 @@ impl TableDiff {
         }
         diff
     }
+}
+
+/// Pairs the rows that have one key. Parallel links that only change their order count as changed, because that breaks ties.
+fn pair_rows<'t, 'a>(
+    old: Vec<&'t InventoryRow<'a>>,
+    new: Vec<&'t InventoryRow<'a>>,
+) -> Vec<EitherOrBoth<&'t InventoryRow<'a>>> {
+    if old.len() == new.len() || old.is_empty() || new.is_empty() {
+        return old.into_iter().zip_longest(new).collect();
+    }
+    let pairs = match_rows([&old, &new], LinkEvidence::Cells).pairs;
+    let is_unmatched = |side: usize, index| pairs.iter().all(|pair| pair[side] != index);
+    let removed = (0..old.len()).filter(|&index| is_unmatched(0, index)).map(|index| Left(old[index]));
+    let added = (0..new.len()).filter(|&index| is_unmatched(1, index)).map(|index| Right(new[index]));
+    pairs.iter().map(|pair| Both(old[pair[0]], new[pair[1]])).chain(removed).chain(added).collect()
 }
 
 fn describe_difference(pair: EitherOrBoth<&InventoryRow>) -> String {

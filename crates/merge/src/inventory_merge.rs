@@ -6,7 +6,9 @@ use crate::source_diff::abbreviate_text;
 use crate::{Conflict, Excerpt, Merge, MergeVersions};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use metaroute_network::{DEMANDS_FILE, InventoryRow, Network, NetworkError, NetworkFiles, Table};
+use metaroute_network::{
+    DEMANDS_FILE, InventoryRow, LinkEvidence, LinkMatches, Network, NetworkError, NetworkFiles, Table, match_links,
+};
 use std::borrow::Cow;
 
 /// The rows of one table for a router, for an origination, or for the parallel links between two routers.
@@ -72,6 +74,12 @@ pub(crate) fn align_cells<'t, 'a, const N: usize>(
     columns.map(move |column| (column, rows.map(|row| row.get_cell(column))))
 }
 
+/// Matches the rows of the links between two routers.
+pub(crate) fn match_rows(sides: [&Rows; 2], evidence: LinkEvidence) -> LinkMatches {
+    let [old, new] = sides.map(|rows| rows.iter().map(|row| row.to_link_cells()).collect_vec());
+    match_links([&old, &new], evidence)
+}
+
 fn merge_table<'a>(tables: [&Table<'a>; 3], conflicts: &mut Vec<Conflict>) -> Table<'a> {
     let [_, local, deployed] = tables;
     let is_kept = |column: &&str| merge_value(tables.map(|table| table.columns.contains(column))) == Some(true);
@@ -106,12 +114,13 @@ fn merge_rows<'a>(sides: &[Rows<'_, 'a>; 3]) -> Option<Vec<InventoryRow<'a>>> {
         return Some(rows.iter().copied().cloned().collect());
     }
     sides.iter().map(|rows| rows.iter().map(|row| &row.key).collect_vec()).all_equal().then_some(())?;
+    let is_in_place = |side: usize| {
+        let matches = match_rows([&sides[0], &sides[side]], LinkEvidence::CellsAndPosition);
+        matches.pairs.iter().filter(|[old, new]| old == new).count() == sides[0].len()
+    };
+    (sides[0].len() == 1 || (is_in_place(1) && is_in_place(2))).then_some(())?;
     let merge_row = |index: usize| {
         let rows = sides.each_ref().map(|rows| rows[index]);
-        if sides[0].len() > 1 {
-            // A side may have reordered parallel links, so cells at one index need not describe the same link.
-            return merge_value(rows).cloned();
-        }
         let cells = align_cells(rows).map(|(column, cells)| Some((column.clone(), merge_value(cells)?)));
         let cells = cells.filter(|cell| !matches!(cell, Some((_, "")))).collect::<Option<_>>()?;
         Some(InventoryRow { key: rows[0].key.clone(), cells })

@@ -42,6 +42,9 @@ fn rows_and_cells_merge_unless_both_sides_change_one() {
     assert!(merge_links(["a,b,1,1", "a,b,2,1", "a,b,3,1"]).is_err());
     assert!(merge_links(["a,b,1,1", "", "a,c,1,1"]).is_err(), "one side moves the link that the other removes");
     assert!(merge_links(["", "a,b,1,1", "b,a,2,2"]).is_err());
+    let bundle = "a,b,1,5\na,b,2,6";
+    assert_eq!(merge_links([bundle, "a,b,3,5\na,b,2,6", "a,b,1,7\na,b,2,6"]).unwrap(), "a,b,3,7\na,b,2,6\n");
+    assert!(merge_links([bundle, "a,b,2,6\na,b,3,5", "a,b,1,7\na,b,2,6"]).is_err(), "one side moves the link");
     assert!(merge_links(["a,b,1,1\na,b,2,1", "a,b,2,1", "a,b,1,9\na,b,2,1"]).is_err());
 }
 

@@ -367,9 +367,8 @@ fn printed_override_names_a_region_of_several_words() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn printed_override_names_a_region_with_a_keyword() {
-    assert!(get_regional_override("Coast to Coast").contains("from"), "known issue: a selector has no quoting");
+    assert_eq!(get_regional_override("Coast to Coast"), "loss from region=\"Coast to Coast\" to 10.0.0.0/24 exact");
 }
 
 #[test]
@@ -479,7 +478,7 @@ fn events_that_break_the_base_too_give_a_warning() {
         .add_rule(r#"deny router.name == "rival" and prefix in [10.1.0.0/16]"#)
         .set_demands("west,10.2.0.0/16,80\nrival,10.1.0.0/16,5");
     let events = "link-down west north\nwait\nwithdraw 10.2.0.0/16";
-    for changed in [&base, &base.add_rule("deny link.cost > 50")] {
+    for changed in [&base, &base.add_rule("deny prefix in [30.0.0.0/8]")] {
         assert_eq!(get_warnings([&base, changed], events, &[]), format_warnings("7 routes and 80 Mb/s in phase 2"));
     }
     assert_eq!(get_warnings([&base, &base], "link-down west north", &[]), json!([]));
@@ -726,6 +725,43 @@ fn load_of_a_parallel_link_is_compared_with_the_same_link() {
     let [base, exchanged] =
         [["1,10,100", "2,20,100"], ["2,10,100", "1,20,100"]].map(|links| create_bundle(&links, 150));
     assert_findings_in_any_order([&base, &exchanged], "", &["overload"]);
+}
+
+#[test]
+fn parallel_links_that_cannot_be_identified_need_an_id() {
+    let versions = [["1,10,100", "2,20,100"], ["1,20,100", "2,10,100"]].map(|links| create_bundle(&links, 150));
+    for report in assert_findings_in_any_order(versions.each_ref(), "", &["overload"]) {
+        assert_contains_warning(&report, "first give them a `link_id`");
+    }
+    let [base, changed] = versions.map(|version| {
+        let rows = version.links.lines().zip(["link_id", "x", "y"]).map(|(row, id)| format!("{row},{id}\n"));
+        Version { links: rows.collect(), ..version }
+    });
+    for report in assert_findings_in_any_order([&base, &changed], "", &[]) {
+        assert_eq!(report["warnings"], json!([]));
+    }
+}
+
+#[track_caller]
+fn assert_contains_warning(report: &Value, expected: &str) {
+    assert!(report["warnings"].to_string().contains(expected), "{}", report["warnings"]);
+}
+
+#[test]
+fn new_rule_that_matches_no_link_gets_a_warning() {
+    let changed = create_version().add_rule(r#"deny router.name == "shop" and neighbor.name == "bank""#);
+    assert_contains_warning(&assert_findings([&create_version(), &changed], "", &[], &[]), "matches no link");
+    assert_eq!(assert_findings([&changed, &changed], "", &[], &[])["warnings"], json!([]));
+}
+
+#[test]
+fn dropped_demand_of_a_filtered_prefix_gets_a_warning() {
+    let links = "router,neighbor,cost,delay_us s,far,1,1 s,near,2,1";
+    let destinations = "prefix,router 10.0.0.0/16,far 10.0.0.0/16,near 10.0.1.0/24,far";
+    let base = parse_version("name s far near", links, destinations).set_demands("s,10.0.1.0/24,500");
+    let base = base.add_rule("deny prefix in [10.0.1.0/24]");
+    let report = assert_findings([&base, &base.add_rule(r#"deny neighbor.name == "far""#)], "", &[], &[]);
+    assert_contains_warning(&report, "drops 500 Mb/s that was delivered");
 }
 
 #[test]

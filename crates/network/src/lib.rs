@@ -40,6 +40,7 @@ mod load_destinations;
 mod near_misses;
 mod network;
 mod overlay;
+mod parallel_links;
 mod parts;
 mod prefix;
 mod reload;
@@ -68,6 +69,7 @@ pub use igp::{ExitTree, Igp};
 pub use link_ids::{ArcId, LinkId};
 pub use links::mirror_relation;
 pub use network::Network;
+pub use parallel_links::{LINK_ID_COLUMN, LinkCells, LinkEvidence, LinkMatches, match_bundles, match_links};
 pub use parts::NetworkPart;
 pub use prefix::parse_prefix;
 pub use routers::is_total_label;
@@ -75,7 +77,7 @@ pub use schema::{
     DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SESSIONS_FILE, SRLG_COLUMN, split_risk_groups,
 };
 pub use tables::{InventoryRow, Table};
-pub use text::{decode_text, list_content_lines, normalize_line_ends, normalize_unicode, read_text};
+pub use text::{decode_text, list_content_lines, list_lines_with, normalize_line_ends, normalize_unicode, read_text};
 
 define_id! {
     /// The index of a router in the byte order of names, so that comparing ids is the tie-break.

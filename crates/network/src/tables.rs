@@ -4,7 +4,9 @@ use crate::attributes::Attributes;
 use crate::ibgp_sessions::{ROLE_COLUMN, SESSION_COLUMNS};
 use crate::links::mirror_value;
 use crate::schema::{DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SESSIONS_FILE};
-use crate::{ArcId, DestinationId, Network, NetworkFiles, Origination, ProfileId, RouterId, quote_ambiguous_file};
+use crate::{
+    ArcId, DestinationId, LinkCells, Network, NetworkFiles, Origination, ProfileId, RouterId, quote_ambiguous_file,
+};
 use ipnet::IpNet;
 use itertools::Itertools;
 use std::borrow::{Borrow, Cow};
@@ -32,6 +34,12 @@ pub struct InventoryRow<'a> {
 impl<'a> InventoryRow<'a> {
     fn new(key: String, cells: impl Iterator<Item = (Cow<'a, str>, &'a str)>) -> Self {
         Self { key, cells: cells.filter(|(_, cell)| !cell.is_empty()).sorted().collect() }
+    }
+
+    /// Returns the cells of this row of `links.csv`, for [`match_links`](crate::match_links).
+    pub fn to_link_cells(&self) -> LinkCells {
+        let is_reversed = self.key.split_once(' ').is_some_and(|(router, neighbor)| router > neighbor);
+        LinkCells::from_row(self.cells.iter().map(|(column, cell)| (column.as_ref(), *cell)), is_reversed)
     }
 
     /// Returns the cell of `column`, which is empty if the row has none.

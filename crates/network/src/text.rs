@@ -41,8 +41,12 @@ pub fn decode_text(file: &str, bytes: Vec<u8>) -> Result<String, NetworkError> {
 
 /// Returns the number and trimmed content of each line that has more than a `#` comment.
 pub fn list_content_lines(text: &str) -> Vec<(u32, String)> {
+    list_lines_with(text, |line| line.split_once('#').map_or(line, |(content, _)| content))
+}
+
+/// As [`list_content_lines`], for a format in which `remove_comment` decides where a comment starts.
+pub fn list_lines_with(text: &str, remove_comment: fn(&str) -> &str) -> Vec<(u32, String)> {
     let is_padding = |character: char| character.is_whitespace() || is_invisible(character);
-    let strip_comment =
-        |line: &str| line.split_once('#').map_or(line, |(content, _)| content).trim_matches(is_padding).to_owned();
-    (1..).zip(normalize_line_ends(text).lines().map(strip_comment)).filter(|(_, content)| !content.is_empty()).collect()
+    let read_content = |line: &str| remove_comment(line).trim_matches(is_padding).to_owned();
+    (1..).zip(normalize_line_ends(text).lines().map(read_content)).filter(|(_, content)| !content.is_empty()).collect()
 }

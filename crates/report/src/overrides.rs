@@ -1,7 +1,9 @@
 //! What a request or the stored assertions tell the gate to accept.
 
 use itertools::Itertools;
-use metaroute_selector::{PrefixItem, PrefixSelector, RouterSelector, RouterTable, parse_clauses, select_routers};
+use metaroute_selector::{
+    PrefixItem, PrefixSelector, RouterSelector, RouterTable, parse_clauses, select_routers, split_words,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, fmt, str::FromStr};
 use strum::VariantNames;
@@ -86,7 +88,7 @@ impl FromStr for Allowance {
             (FindingKind::Overload, _, Some(_)) => {
                 Err("`overload` takes no `to`, because a link's load includes every destination".into())
             }
-            (_, routers, prefixes) => Ok(Self { kind, text: text.split_whitespace().join(" "), routers, prefixes }),
+            (_, routers, prefixes) => Ok(Self { kind, text: split_words(text).join(" "), routers, prefixes }),
         }
     }
 }

@@ -2,11 +2,13 @@
 
 mod prefix_tree;
 mod prefixes;
+mod quotes;
 mod router_table;
 mod routers;
 
 pub use prefix_tree::*;
 pub use prefixes::{PrefixItem, PrefixSelector, list_destinations_within};
+pub use quotes::{quote_value, split_outside_quotes, split_words};
 pub use router_table::{ColumnTypes, NAME_COLUMN, RouterTable};
 pub use routers::{RouterIndex, RouterSelector, VersionRule, select_in_versions, select_routers};
 
@@ -23,15 +25,8 @@ fn is_keyword(word: &str) -> bool {
     word.eq_ignore_ascii_case("from") || word.eq_ignore_ascii_case("to")
 }
 
-/// Whether `from COLUMN=value` parses to that one `value`.
-pub fn is_selectable(value: &str) -> bool {
-    !value.contains([',', '=', '#'])
-        && value.split(' ').eq(value.split_whitespace())
-        && !value.split(' ').skip(1).any(is_keyword)
-}
-
 pub fn parse_clauses(text: &str) -> Result<Clauses<'_>, String> {
-    let words: Vec<_> = text.split_whitespace().collect();
+    let words = split_words(text);
     let mut clauses =
         words.chunk_by(|_, next| !is_keyword(next)).map(|clause| (clause[0].to_lowercase(), &clause[1..]));
     let ((name, arguments), mut routers, mut prefixes) = (clauses.next().unwrap_or_default(), None, None);

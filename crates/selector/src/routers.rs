@@ -1,5 +1,6 @@
 //! Selectors of routers.
 
+use super::quotes::{mask_quoted_values, split_outside_quotes, unquote_value};
 use super::{NAME_COLUMN, RouterTable};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -29,9 +30,9 @@ impl FromStr for RouterSelector {
     /// Only the last `and` between two `=` separates conditions, so `country=Trinidad and Tobago` is one.
     fn from_str(text: &str) -> Result<Self, String> {
         const SEPARATOR: &str = " and ";
-        let lower_case = text.to_ascii_lowercase();
+        let lower_case = mask_quoted_values(text).to_ascii_lowercase();
         let (mut conditions, mut start) = (Vec::new(), 0);
-        for ((first, _), (second, _)) in text.match_indices('=').zip(text.match_indices('=').skip(1)) {
+        for ((first, _), (second, _)) in lower_case.match_indices('=').tuple_windows() {
             if let Some(offset) = lower_case[first..second].rfind(SEPARATOR) {
                 conditions.push(parse_condition(&text[start..first + offset])?);
                 start = first + offset + SEPARATOR.len();
@@ -46,8 +47,11 @@ impl FromStr for RouterSelector {
 }
 
 fn parse_condition(text: &str) -> Result<Condition, String> {
-    let (column, values) = text.split_once('=').unwrap_or_default();
-    let values: Vec<_> = values.split(',').map(|value| value.trim().to_owned()).collect();
+    let (column, values) = text.split_at(text.find('=').unwrap_or(text.len()));
+    // The `=` shows that a quote opens the first value.
+    let mut values = split_outside_quotes(values, |character| character == ',');
+    values[0] = values[0].strip_prefix('=').unwrap_or_default();
+    let values: Vec<_> = values.into_iter().map(|value| unquote_value(value.trim())).collect();
     if values.iter().any(String::is_empty) {
         return Err(format!("expected a router selector such as `region=eu,us` or `name=ams-1`, found `{text}`"));
     }
@@ -165,6 +169,20 @@ pub fn select_in_versions(
 mod tests {
     use super::*;
     use metaroute_network::Network;
+
+    #[test]
+    fn any_value_can_be_quoted() {
+        for value in
+            ["Coast to Coast", "a,b", "x and y=z", "#1", "19\" rack", "\"", "two  spaces", "é,\"è\"", "plain text"]
+        {
+            let quoted = crate::quote_value(value);
+            let text = format!("loss from site={quoted},{quoted} and role != {quoted} to 10.0.0.0/8");
+            assert_eq!(crate::split_outside_quotes(&format!("{text}# x"), |character| character == '#')[0], text);
+            let conditions = crate::parse_clauses(&text).unwrap().routers.unwrap().0;
+            let values = conditions.iter().map(|condition| &condition.values[..]).collect_vec();
+            assert_eq!(values, [&[value; 2][..], &[value]], "{text}");
+        }
+    }
 
     #[test]
     fn and_joins_conditions_and_may_be_part_of_a_value() {

@@ -1,7 +1,6 @@
 //! Functions of a path that read its arcs from the origin outward. A hop has the worst value of the parallel links that carry
 //! its packets.
 
-use crate::correspondence::list_bundles;
 use crate::forwarding::{Forwarding, PathForest};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
@@ -63,7 +62,7 @@ impl Measure {
 
 /// Returns, by measure, the arcs whose hop has a value that depends on which parallel links carry the packets.
 pub(super) fn find_mixed_arcs<'a>(network: &Network, measures: impl Iterator<Item = &'a Measure>) -> Vec<FixedBitSet> {
-    let bundles = list_bundles(network).filter(|bundle| bundle.len() > 1).collect_vec();
+    let bundles = network.list_bundles().filter(|bundle| bundle.len() > 1).collect_vec();
     let find_arcs = |measure: &Measure| {
         let mut arcs = FixedBitSet::new();
         // Two empty cells may stand for different values.

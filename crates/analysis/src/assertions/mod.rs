@@ -29,9 +29,10 @@ pub(crate) use increase::SumComparison;
 pub(crate) use lanes::{LaneChecker, LaneViolations};
 pub(crate) use limits::{RouterLimit, UtilizationLimit};
 pub(crate) use measure::UNKNOWN_SUM;
-use metaroute_network::{Network, hash_text, list_content_lines};
+use metaroute_network::{Network, hash_text, list_lines_with};
 use metaroute_policy::{Sources, compile};
 use metaroute_selector::PrefixTree;
+use metaroute_selector::split_outside_quotes;
 use metaroute_selector::{ColumnTypes, PrefixItem, PrefixSelector, RouterSelector, RouterTable};
 pub(crate) use never::list_claim_findings;
 pub(crate) use results::{AssertionOutputs, describe_failure};
@@ -134,7 +135,8 @@ impl Assertions {
             return Err(AnalysisError::Input(format!("{file_name}: the file exceeds {} MiB", MAX_FILE_BYTES >> 20)));
         }
         let mut assertions = Self { file_name: file_name.to_owned(), ..Self::default() };
-        for (line, content) in list_content_lines(text) {
+        for (line, content) in list_lines_with(text, |line| split_outside_quotes(line, |character| character == '#')[0])
+        {
             assertions
                 .add_line(line, &content)
                 .map_err(|message| AnalysisError::from_line(file_name, line, message))?;

@@ -5,5 +5,5 @@
 mod links;
 mod prefixes;
 
-pub(crate) use links::{has_same_links, list_bundles, match_arc, match_bundles};
+pub(crate) use links::{describe_ambiguous_links, has_same_links, match_arc};
 pub(crate) use prefixes::PrefixCorrespondence;

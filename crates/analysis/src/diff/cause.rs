@@ -3,8 +3,9 @@
 
 use super::trace::ChangeTrace;
 use super::{NEW, OLD};
-use crate::correspondence::match_arc;
+use crate::correspondence::{describe_ambiguous_links, match_arc};
 use crate::error::{AnalysisError, Result};
+use crate::gate::describe_unmatched_rules;
 use crate::path::{Path, list_names};
 use crate::replay::{ELIMINATION_REASON, PathEvaluator};
 use crate::slice::list_origin_routers;
@@ -56,6 +57,8 @@ fn compile_policy(sources: &Sources) -> Result<Arc<Policy>> {
 #[derive(Clone)]
 pub struct CauseFinder {
     evaluators: [Arc<PathEvaluator>; 2],
+    /// About the change as a whole, so no slice computes them.
+    pub(crate) warnings: Vec<String>,
 }
 
 impl std::fmt::Debug for CauseFinder {
@@ -67,7 +70,12 @@ impl std::fmt::Debug for CauseFinder {
 impl CauseFinder {
     /// Each array has the base, then the change.
     pub(crate) fn new(evaluators: [Arc<PathEvaluator>; 2]) -> Self {
-        Self { evaluators }
+        let [base, changed] = &evaluators;
+        // The finding `unknown-name` already reports a rule with a name that the network lacks.
+        let unmatched_rules = (changed.bindings.warnings().len() <= base.bindings.warnings().len())
+            .then(|| describe_unmatched_rules([&base.policy, &changed.policy], &changed.network, &changed.bindings));
+        let warnings = [unmatched_rules.flatten(), describe_ambiguous_links([&base.network, &changed.network])];
+        Self { warnings: warnings.into_iter().flatten().collect(), evaluators }
     }
 
     /// Each array has the base, then the change.

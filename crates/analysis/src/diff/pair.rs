@@ -184,7 +184,9 @@ impl<'a> SimulationPair<'a> {
     /// Returns the id on the other side of `arc` of `side`.
     #[inline]
     pub(crate) fn match_link(&self, side: usize, arc: ArcId) -> Option<ArcId> {
-        self.match_arc(side, arc).filter(|&other| self.match_arc(1 - side, other) == Some(arc))
+        let is_same_link =
+            self.translation.as_ref().is_none_or(|translation| translation.is_same_link[side][arc.index()]);
+        self.match_arc(side, arc).filter(|_| is_same_link)
     }
 
     /// Returns how the selections of one router differ.

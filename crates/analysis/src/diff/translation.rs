@@ -1,10 +1,9 @@
 //! Matches the arcs of two topologies, and finds where their tables can differ without decoding them.
 
 use super::{NEW, OLD};
-use crate::correspondence::{list_bundles, match_bundles};
 use itertools::Itertools;
 use metaroute_engine::{FIRST_ARC_SLOT, Table};
-use metaroute_network::{ArcId, Network, RouterId};
+use metaroute_network::{ArcId, LinkMatches, Network, RouterId, match_bundles};
 
 const CHUNK_SIZE: usize = 32;
 
@@ -17,6 +16,8 @@ struct Run {
 pub(super) struct Translation {
     /// For each side and each of its arcs: the id on the other side, or that of a parallel arc if that lacks its link.
     pub(super) arcs: [Vec<Option<ArcId>>; 2],
+    /// For each side and each of its arcs: whether `arcs` has the same link.
+    pub(super) is_same_link: [Vec<bool>; 2],
     runs: Vec<Run>,
     /// The routers of the changed network that are in no run.
     irregular_routers: Vec<RouterId>,
@@ -25,7 +26,7 @@ pub(super) struct Translation {
 impl Translation {
     /// `counterparts` has, for each side and each of its routers, the id on the other side.
     pub(super) fn new(networks: [&Network; 2], counterparts: &[Vec<Option<RouterId>>; 2]) -> Self {
-        let arcs = match_arcs(networks, &counterparts[NEW]);
+        let (arcs, is_same_link) = match_arcs(networks, &counterparts[NEW]);
         let (mut runs, mut irregular_routers) = (Vec::<Run>::new(), Vec::new());
         for (router, old_router) in (0..).map(RouterId).zip(&counterparts[NEW]) {
             let incoming = networks[NEW].get_incoming_arcs(router);
@@ -43,7 +44,7 @@ impl Translation {
                 (Some(starts), _) => runs.push(Run { starts, length: 1 }),
             }
         }
-        Self { arcs, runs, irregular_routers }
+        Self { arcs, is_same_link, runs, irregular_routers }
     }
 
     /// Appends at least the routers of the changed network whose selections differ between `tables`.
@@ -69,17 +70,26 @@ impl Translation {
 }
 
 /// `old_routers` has the id in the base of each router of the changed network.
-fn match_arcs(networks @ [old, new]: [&Network; 2], old_routers: &[Option<RouterId>]) -> [Vec<Option<ArcId>>; 2] {
+fn match_arcs(
+    networks @ [old, new]: [&Network; 2],
+    old_routers: &[Option<RouterId>],
+) -> ([Vec<Option<ArcId>>; 2], [Vec<bool>; 2]) {
     let mut matches = networks.map(|network| vec![None; network.arc_count()]);
-    for bundle in list_bundles(new) {
+    let mut is_same_link = networks.map(|network| vec![false; network.arc_count()]);
+    for bundle in new.list_bundles() {
         let ends = [new.get_receiver(bundle[0]), new.get_sender(bundle[0])];
         let [Some(receiver), Some(sender)] = ends.map(|router| old_routers[router.index()]) else { continue };
         let bundles = [old.find_arcs(receiver, sender), bundle];
-        let pairs = match_bundles(networks, bundles);
+        let LinkMatches { mut pairs, undecided: [old_arcs, new_arcs] } = match_bundles(networks, bundles);
+        pairs
+            .iter()
+            .for_each(|arcs| [OLD, NEW].into_iter().for_each(|side| is_same_link[side][arcs[side].index()] = true));
+        pairs.extend(old_arcs.into_iter().zip(new_arcs).map(<[ArcId; 2]>::from));
         for (side, matches) in matches.iter_mut().enumerate() {
-            bundles[side].iter().for_each(|&arc| matches[arc.index()] = pairs.first().map(|arcs| arcs[1 - side]));
+            let parallel_arc = pairs.first().map(|arcs| arcs[1 - side]).or(bundles[1 - side].first().copied());
+            bundles[side].iter().for_each(|&arc| matches[arc.index()] = parallel_arc);
             pairs.iter().for_each(|arcs| matches[arcs[side].index()] = Some(arcs[1 - side]));
         }
     }
-    matches
+    (matches, is_same_link)
 }

@@ -29,6 +29,8 @@ pub(crate) struct DryRunOutput {
 
     pub(super) refused_rollouts: Vec<String>,
     pub(super) warnings: Vec<String>,
+    /// Whether `warnings` has those of the [`CauseFinder`].
+    pub(super) is_explained: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,11 +76,15 @@ impl crate::JobOutput {
 }
 
 impl DryRunOutput {
-    /// Only phase 0 has the details of a diff. `create_finder` is called only if something has changed there.
+    /// Only phase 0 has the details of a diff. It does nothing the second time.
     pub(super) fn explain_changes(&mut self, create_finder: impl FnOnce() -> Result<CauseFinder>) -> Result<()> {
-        if let Some(state) = self.states.get_mut(&Some(0)).filter(|state| state.comparison.needs_explanation()) {
-            state.comparison.find_causes(create_finder()?);
+        let Some(state) = self.states.get_mut(&Some(0)).filter(|_| !self.is_explained) else { return Ok(()) };
+        let finder = create_finder()?;
+        self.warnings.extend_from_slice(&finder.warnings);
+        if state.comparison.needs_explanation() {
+            state.comparison.find_causes(finder);
         }
+        self.is_explained = true;
         Ok(())
     }
 
@@ -135,6 +141,7 @@ impl DryRunOutput {
             let is_allowed = comparison.exemptions.allows_all(FindingKind::Assertion);
             findings.extend(list_claim_findings(&claims, is_allowed).map(|finding| (phase, finding)));
             let comparison = comparison.finish(assertions, network);
+            let has_loss = comparison.findings.iter().any(|finding| finding.subject.get_kind() == FindingKind::Loss);
             findings.extend(comparison.findings.into_iter().map(|finding| (phase, finding)));
             reassignments.push((phase, comparison.reassignment));
             let set_phase = |result: AssertionResult| AssertionResult { phase: result.phase.and(phase), ..result };
@@ -160,6 +167,14 @@ impl DryRunOutput {
             if phase == Some(0) {
                 (report.diff, report.removed_routers) = (Some(diff), comparison.removed_routers);
                 report.warnings.extend(comparison.warnings);
+                let dropped_mbps =
+                    report.diff.as_ref().and_then(|diff| Some(diff.traffic.as_ref()?.newly_dropped_mbps));
+                report.warnings.extend(dropped_mbps.filter(|&mbps| mbps > 0.0 && !has_loss).map(|mbps| {
+                    format!(
+                        "the change drops {mbps} Mb/s that was delivered; that is no `loss`, because the policy filters or \
+                         discards those prefixes"
+                    )
+                }));
             }
         }
         for (phase, comparison) in rollouts {

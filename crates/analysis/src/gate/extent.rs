@@ -5,7 +5,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
 use metaroute_report::FindingScope;
-use metaroute_selector::{PrefixItem, REGION_COLUMN, is_selectable};
+use metaroute_selector::{PrefixItem, REGION_COLUMN, quote_value};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The most values that a printed selector lists.
 const VALUE_LIMIT: usize = 8;
 
-/// A set that is `None` once it has more than [`VALUE_LIMIT`] values, or one that no selector can name.
+/// A set that is `None` once it has more than [`VALUE_LIMIT`] values, or one that a line cannot hold.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct BoundedSet<T: Ord>(Option<BTreeSet<T>>);
 
@@ -129,7 +129,7 @@ impl Extent {
     pub(crate) fn add_routers<'a>(&mut self, routers: impl Iterator<Item = (&'a Network, RouterId)> + Clone) {
         for (values, column) in [(&mut self.names, "name"), (&mut self.regions, REGION_COLUMN)] {
             let cells = routers.clone().map(|(network, router)| network.get_router_attribute(router, column));
-            values.add_values(cells.dedup().map(|cell| cell.filter(|value| is_selectable(value))));
+            values.add_values(cells.dedup().map(|cell| cell.filter(|value| !value.contains('\n'))));
         }
     }
 
@@ -178,8 +178,9 @@ pub(super) fn format_allowance<'a>(kind: FindingKind, extents: impl Iterator<Ite
     }
     let prefixes = has_prefixes.then(|| format!("to {}", union.list_prefix_items().iter().join(",")));
     let columns = [("name", union.names.0), (REGION_COLUMN, union.regions.0)];
-    let routers =
-        columns.into_iter().find_map(|(column, values)| Some(format!("from {column}={}", values?.iter().join(","))));
+    let routers = columns.into_iter().find_map(|(column, values)| {
+        Some(format!("from {column}={}", values?.iter().map(|value| quote_value(value)).join(",")))
+    });
     [Some(kind.to_string()), routers.filter(|_| has_routers), prefixes].into_iter().flatten().join(" ")
 }
 

@@ -142,12 +142,12 @@ fn write_links(project: &Project, rows: &str) {
 fn parallel_links_keep_their_addresses() {
     let project = Project::create();
     for (rows, expected) in [
-        ("b,c,x,1", "0"),
-        ("b,c,y,2 b,c,x,1 b,c,z,3", "6 0 8"),
-        ("b,c,x,1 b,c,z,3", "0 8"),
-        ("b,c,z,1", "8"),
-        ("b,c,z,1 b,c,y,2 b,c,w,2", "8 6 10"),
-        ("c,b,z,1 b,c,renamed,5 b,c,w,2", "8 6 10"),
+        ("b,c,x1,1", "0"),
+        ("b,c,y1,2 b,c,x1,1 b,c,z1,3", "6 0 8"),
+        ("b,c,x1,1 b,c,z1,3", "0 8"),
+        ("b,c,z1,1", "8"),
+        ("b,c,z1,1 b,c,y1,2 b,c,w1,2", "8 6 10"),
+        ("c,b,z1,1 b,c,renamed,5 b,c,w1,2", "8 6 10"),
     ] {
         assert_eq!(export_links(&project, rows), expected, "{rows}");
     }
@@ -191,9 +191,9 @@ fn a_link_follows_its_numeric_id() {
     for (columns, before, after, expected) in [
         ("circuit_id,role,metric", "b,c,41,main,10 b,c,42,spare,20", "b,c,41,spare,20 b,c,42,main,10", "01"),
         ("circuit_id,metric", "b,c,41,10 b,c,42,20", "b,c,42.0,10 b,c,41.0,20", "10"),
-        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,5 b,c,41,30", "10"),
-        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,41,20 b,c,42,10", "01"),
-        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,5", "1"),
+        ("link_id,metric", "b,c,41,10 b,c,42,20", "b,c,42,5 b,c,41,30", "10"),
+        ("link_id,metric", "b,c,41,10 b,c,42,20", "b,c,41,20 b,c,42,10", "01"),
+        ("link_id,metric", "b,c,41,10 b,c,42,20", "b,c,42,5", "1"),
         ("metric", "b,c,99 b,c,10", "b,c,10 b,c,10", "01"),
     ] {
         assert_eq!(list_link_numbers(&export_versions(columns, &[before, after])), expected, "{after}");
@@ -203,6 +203,9 @@ fn a_link_follows_its_numeric_id() {
 #[test]
 fn columns_that_indicate_different_links_are_refused() {
     for (columns, before, after) in [
+        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,5 b,c,41,30"),
+        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,41,20 b,c,42,10"),
+        ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,5"),
         ("wave,role", "b,c,41,main b,c,42,spare", "b,c,41,spare b,c,42,main"),
         ("wave,metric", "b,c,41,10 b,c,42,20", "b,c,42,10 b,c,41,20"),
         ("port,circuit", "b,c,e1,working b,c,e2,protect", "b,c,e1,protect b,c,e2,working"),

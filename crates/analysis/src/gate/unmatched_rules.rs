@@ -1,0 +1,195 @@
+//! Finds the new rules of a change that no link can match, whatever the prefix and the route.
+
+use foldhash::{HashMap, quality::FixedState};
+use itertools::Itertools;
+use metaroute_network::{ArcContext, Bindings, Network};
+use metaroute_policy::{ABSENT, Action, Comparison, Condition, Context, Domain, Operand, Policy, Program, Span, Value};
+use std::borrow::Cow;
+use std::hash::BuildHasher;
+
+/// About 20 ms. The rules that remain after this many evaluated conditions get no warning.
+const MAX_EVALUATION_COUNT: usize = 2_000_000;
+
+/// A `deny` rule, or a branch or row of an `extend` action with the span of its first operation.
+type Rule<'a> = (Cow<'a, Condition>, Span);
+
+/// Returns a warning if `policy` has a rule that `base` lacks and that is false on every link. `bindings` are its own.
+pub(crate) fn describe_unmatched_rules(
+    [base, policy]: [&Policy; 2],
+    network: &Network,
+    bindings: &Bindings,
+) -> Option<String> {
+    let (program, rules) = (&*policy.program, list_rules(&policy.program));
+    let (mut unmatched, mut has_matched_rule, mut remaining_count) = (Vec::new(), false, MAX_EVALUATION_COUNT);
+    for (condition, span) in list_new_rules((&base.program, &list_rules(&base.program)), (program, &rules)) {
+        let create_context = |arc| ArcContext { program, network, bindings, arc, prefix: Default::default() };
+        let is_false = |context| decide_condition(condition, &context, &mut remaining_count) == Some(false);
+        match network.list_arcs().map(create_context).all(is_false) {
+            true => unmatched.push(*span),
+            false => has_matched_rule = true,
+        }
+    }
+    // A call of a definition often needs only some of its branches.
+    if has_matched_rule && !unmatched.is_empty() {
+        let use_counts = rules.iter().map(|rule| rule.1).counts();
+        unmatched.retain(|span| use_counts[span] == 1);
+    }
+    let mut spans = unmatched.into_iter().sorted().dedup();
+    let location = policy.sources.locate_span(spans.next()?);
+    let others = Some(spans.count()).filter(|&count| count > 0).map(|count| format!(", nor do {count} more"));
+    Some(format!("{location}: the condition of this new rule matches no link{}", others.unwrap_or_default()))
+}
+
+fn list_rules(program: &Program) -> Vec<Rule<'_>> {
+    let mut rules = Vec::from_iter(program.denials.iter().map(|rule| (Cow::Borrowed(&rule.condition), rule.span)));
+    program.components.iter().for_each(|component| _ = append_rules(&component.extend, &mut rules));
+    rules.retain(|(condition, _)| !matches!(**condition, Condition::Constant(_)));
+    rules
+}
+
+/// Returns the span of the first operation of `action`.
+fn append_rules<'a>(action: &'a Action, rules: &mut Vec<Rule<'a>>) -> Span {
+    if let Action::Apply(_, span) = action {
+        return *span;
+    }
+    let mut first_span = None;
+    for (index, child) in action.list_children().enumerate() {
+        let span = append_rules(child, rules);
+        let condition = match action {
+            Action::If { branches, .. } => branches.get(index).map(|(condition, _)| Cow::Borrowed(condition)),
+            // A `match` without a default must list every value.
+            Action::Match { operand, arms, default: Some(_) } => (arms.get(index)).map(|&(value, _)| {
+                Cow::Owned(Condition::Compare(*operand, Comparison::Equal, Operand::Constant(value)))
+            }),
+            _ => None,
+        };
+        rules.extend(condition.map(|condition| (condition, span)));
+        first_span.get_or_insert(span);
+    }
+    first_span.unwrap_or_default()
+}
+
+/// Lists the rules whose test of the link occurs more often than in the base.
+fn list_new_rules<'a, 'r>(
+    (base, old): (&Program, &[Rule]),
+    (program, new): (&Program, &'r [Rule<'a>]),
+) -> impl Iterator<Item = &'r Rule<'a>> {
+    let is_equal = |(old, new): &(&Rule, &Rule)| old.0 == new.0;
+    let start = old.iter().zip(new).take_while(is_equal).count();
+    let suffix_length = old[start..].iter().rev().zip(new[start..].iter().rev()).take_while(is_equal).count();
+    let mut counts = HashMap::<u64, usize>::default();
+    old[start..old.len() - suffix_length]
+        .iter()
+        .for_each(|rule| *counts.entry(hash_link_test(&rule.0, base)).or_default() += 1);
+    new[start..new.len() - suffix_length].iter().filter(move |rule| {
+        let count = counts.get_mut(&hash_link_test(&rule.0, program)).filter(|count| **count > 0);
+        count.map(|count| *count -= 1).is_none()
+    })
+}
+
+/// The hash omits prefixes and routes, and does not depend on how `program` numbers attributes and symbols.
+fn hash_link_test(condition: &Condition, program: &Program) -> u64 {
+    let state = FixedState::default();
+    let hash_attribute = |operand: Operand| {
+        let name = operand.get_attribute().map(|id| &program.attributes[id].name);
+        state.hash_one((std::mem::discriminant(&operand), name))
+    };
+    let hash_value =
+        |value: Value, subject: Operand| match subject.get_attribute().map(|id| &program.attributes[id].domain) {
+            Some(Domain::Enum(_) | Domain::Symbol { .. }) if value != ABSENT => {
+                state.hash_one(&program.symbols[value as usize])
+            }
+            _ => state.hash_one(value),
+        };
+    let hash_operand = |operand, other| match operand {
+        Operand::Constant(value) => hash_value(value, other),
+        _ => hash_attribute(operand),
+    };
+    let content = match *condition {
+        Condition::Not(ref operand) => hash_link_test(operand, program),
+        Condition::All(ref operands) | Condition::Any(ref operands) => {
+            operands.iter().map(|operand| hash_link_test(operand, program)).fold(0, u64::wrapping_add)
+        }
+        Condition::Compare(left, comparison, right) => {
+            state.hash_one((hash_operand(left, right), comparison, hash_operand(right, left)))
+        }
+        Condition::In(operand, ref values) => {
+            values.iter().map(|&value| hash_value(value, operand)).fold(hash_attribute(operand), u64::wrapping_add)
+        }
+        _ => 0,
+    };
+    state.hash_one((std::mem::discriminant(condition), content))
+}
+
+/// Returns `None` if the result depends on more than the cells of the link and its routers, or `remaining_count` is used up.
+fn decide_condition(condition: &Condition, context: &ArcContext, remaining_count: &mut usize) -> Option<bool> {
+    *remaining_count = remaining_count.checked_sub(1)?;
+    let read_value = |operand: Operand| {
+        let is_cell = operand.get_attribute().is_none_or(|id| context.program.attributes[id].get_column().is_some());
+        is_cell.then(|| context.get_value(operand))
+    };
+    match *condition {
+        Condition::Constant(value) => Some(value),
+        Condition::Not(ref operand) => decide_condition(operand, context, remaining_count).map(|value| !value),
+        Condition::All(ref operands) | Condition::Any(ref operands) => {
+            let deciding_value = matches!(condition, Condition::Any(_));
+            let mut result = Some(!deciding_value);
+            for operand in operands.iter() {
+                match decide_condition(operand, context, remaining_count) {
+                    Some(value) if value == deciding_value => return Some(value),
+                    Some(_) => {}
+                    None => result = None,
+                }
+            }
+            result
+        }
+        Condition::Compare(left, comparison, right) => Some(comparison.evaluate(read_value(left)?, read_value(right)?)),
+        Condition::In(operand, ref values) => Some(values.binary_search(&read_value(operand)?).is_ok()),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use metaroute_policy::{Sources, compile};
+
+    /// Each version has its `deny` rules and the action of `hops`.
+    fn describe_change(versions: [(&str, &str); 2]) -> Option<String> {
+        let links = "router,neighbor,metric\na,b,1\nb,c,2";
+        let network = Network::from_csv("name\na\nb\nc", links, "prefix,router").unwrap();
+        let [base, policy] = &versions.map(|(rules, action)| {
+            let text = format!(
+                "attribute link.metric: 0..9\n\
+                 let step(name) = if router.name == name and link.metric == 1 then add 3 \
+                 else if router.name == name and link.metric == 2 then add 4 else keep\n\
+                 let hops = distance(max = 99) {{ originate 0  extend {action} }}\npolicy p = filter(hops) {{ {rules} }}"
+            );
+            compile(&Sources::new("p.mr", [("p.mr".to_owned(), text)].into())).unwrap()
+        });
+        describe_unmatched_rules([base, policy], &network, &network.bind(&policy.program).unwrap())
+    }
+
+    #[test]
+    fn only_a_new_rule_that_is_false_on_every_link_gets_a_warning() {
+        let (dead, live) = (r#"deny router.name == "a" and neighbor.name == "c""#, r#"deny router.name == "b""#);
+        let (plain, both) = (("", "add 1"), format!("{live} {dead}"));
+        let with_prefix = |prefix| format!("deny link.metric == 7 and prefix in [{prefix}]");
+        for (base, change, expected_line) in [
+            (plain, (dead, "add 1"), Some(4)),
+            (plain, (&both, "add 1"), Some(4)),
+            (plain, (&with_prefix("::/0"), "add 1"), Some(4)),
+            (plain, ("", "if link.metric > 2 then add 5 else add 1"), Some(3)),
+            (plain, ("", "match link.metric { 7 => add 5, _ => add 1 }"), Some(3)),
+            (plain, (live, "add 1"), None),
+            (plain, ("deny link.metric == 7 or route.hops > 9", "add 1"), None),
+            ((dead, "add 1"), (&both, "add 1"), None),
+            ((&with_prefix("::/0"), "add 1"), (&with_prefix("1::/16"), "add 1"), None),
+            (("", r#"do { add 1, step("b") }"#), ("", r#"do { add 1, step("b"), step("a") }"#), None),
+        ] {
+            let expected = expected_line.map(|line| format!("p.mr:{line}:"));
+            let warning = describe_change([base, change]);
+            assert_eq!(warning.as_ref().map(|text| &text[..7]), expected.as_deref(), "{change:?}: {warning:?}");
+        }
+    }
+}
