@@ -10,8 +10,9 @@
 - **Rejected:** protecting the positions that workers report in `verify_leader`. The leader's entries can arrive before any report.
 - **Cost:** one more fsync on each controller after writes, at most twice per `heartbeat_interval_ms`. While a controller lags or is
   down, a confirmation waits for one more request and fsync.
-- **Still open:** if the snapshot has everything that machine 3 knows it had, the old state is served until machine 2 connects. The
-  disks then equal those after a power cut and the loss of machine 2, where the cluster must serve. Nothing is erased.
+- **Later:** if the snapshot had everything that machine 3 knew it had, the old state was served until machine 2 connected. The disks
+  then equal those after a power cut and the loss of machine 2, so only one of the two cases can be served. Serving was the first choice,
+  and gave a wrong answer after three faults. Now workers of the controller's own machine do not count, which costs a wait after two.
 - **Tests:** `old_controller_with_an_old_or_empty_worker_waits_for_the_intact_controller`,
-  `leader_on_an_old_disk_erases_no_write_that_two_controllers_confirmed`; expected to fail:
+  `leader_on_an_old_disk_erases_no_write_that_two_controllers_confirmed`,
   `machine_that_reverts_without_evidence_serves_no_old_state`.

@@ -51,7 +51,7 @@ use fragments::{MAX_FRAGMENT_BYTES, split_command};
 use log_store::LogStore;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Bytes, ConvergenceSample, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value};
-use metaroute_transport::{BootId, ClusterConfig, Endpoint, NodeId, Role, load_database};
+use metaroute_transport::{BootId, ClusterConfig, Endpoint, NodeConfig, NodeId, Role, load_database};
 use network::Network;
 use openraft::{Instant as _, LinearizerOption, Raft, ReadPolicy, async_runtime::WatchReceiver, errors::ForwardReason};
 use restart_barrier::{LogBound, RestartBarrier, WorkerReport};
@@ -192,9 +192,18 @@ impl<S: ReplicatedState> Consensus<S> {
         let stored_position = status.stored_confirmed.max(status.stored.unwrap_or_default());
         let manifest_position = status.stored.unwrap_or_default();
         let directive_position = status.replaced_confirmed.unwrap_or(status.confirmed);
-        let report = WorkerReport { bound, stored_position, directive_position, manifest_position };
+        // A process that a leader has admitted has outlived any reversion of its machine.
+        let shares_fate = !status.is_admitted && self.is_on_own_machine(worker);
+        let report = WorkerReport { bound, stored_position, directive_position, manifest_position, shares_fate };
         self.worker_summary.send_modify(|summary| summary.add_worker(status));
         self.restart_barrier.send_modify(|barrier| barrier.workers.extend([(worker, report)]));
+    }
+
+    /// It is false if all controllers are on one machine, because nothing can then detect its reversion.
+    fn is_on_own_machine(&self, worker: WorkerId) -> bool {
+        let get_host = |id| self.network.config.get_node(id).ok().map(NodeConfig::get_peer_host);
+        let own_host = get_host(self.id);
+        self.list_controller_ids().any(|id| get_host(id) != own_host) && get_host(worker.into()) == own_host
     }
 
     /// Subscribes to this controller's applied state.

@@ -207,6 +207,7 @@ fn create_barrier(
         stored_position: position,
         directive_position: position,
         manifest_position: position,
+        shares_fate: false,
     };
     let workers = workers.map(|worker| (worker, report)).collect();
     RestartBarrier { peer_count: 2, workers, attester_sets: sets.clone(), ..RestartBarrier::default() }

@@ -65,6 +65,8 @@ pub(crate) struct WorkerReport {
     /// The newest position that a leader has sent to this disk. Other workers may relay outdated ones.
     pub(crate) directive_position: LogPosition,
     pub(crate) manifest_position: LogPosition,
+    /// Whether its disk may have returned to an old copy together with this controller's.
+    pub(crate) shares_fate: bool,
 }
 
 impl WorkerReport {
@@ -124,12 +126,13 @@ impl RestartBarrier {
 
     /// Whether most attesters have reported. A worker whose disk was empty counts only once a leader has updated it.
     ///
-    /// If this disk lacks the entry that all controllers had, it is old or empty, and so may be that of a worker on the
-    /// same machine. A worker then counts only if a leader has updated it to that entry.
+    /// If this disk lacks the entry that all controllers had, it is old or empty, and so may be that of a worker whose
+    /// address does not show that it is on the same machine. A worker then counts only if a leader has updated it to that entry.
     fn has_majority(&self) -> bool {
         let lost_position = Some(self.attester_sets.position).filter(|&position| position > self.disk_position);
         let is_counted = |report: &WorkerReport| {
-            report.stored_position.min(report.directive_position) != LogPosition::default()
+            !report.shares_fate
+                && report.stored_position.min(report.directive_position) != LogPosition::default()
                 && Some(report.directive_position) >= lost_position
         };
         self.attester_sets.has_read_quorum(|worker| self.workers.get(&worker).is_some_and(is_counted))
@@ -163,6 +166,7 @@ mod tests {
             stored_position: bound.position,
             directive_position: bound.position,
             manifest_position: bound.position,
+            shares_fate: false,
         }
     }
 

@@ -181,6 +181,8 @@ pub struct WorkerStatus {
     pub connected_peers: Vec<WorkerId>,
     /// A recovering worker hosts no routes. It still runs jobs.
     pub is_recovering: bool,
+    /// Whether a leader with a quorum has admitted this incarnation.
+    pub is_admitted: bool,
     /// Whether this incarnation is admitted, and has had a directive within [`SILENCE_TIMEOUT`].
     pub has_quorum: bool,
     /// Whether it holds a lease and has caught up, so that no rollout can have skipped it.

@@ -141,6 +141,11 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
+    /// Returns the host of `address`.
+    pub fn get_peer_host(&self) -> &str {
+        self.address.rsplit_once(':').map_or("", |(host, _)| host)
+    }
+
     /// The address to bind for connections from other nodes.
     pub fn get_listen_address(&self) -> &str {
         self.listen_address.as_deref().unwrap_or(&self.address)

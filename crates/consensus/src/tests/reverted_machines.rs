@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::restart_barrier::REPORT_TIMEOUT;
+use metaroute_transport::choose_loopback_address;
 
 /// Returns the status of a worker that has stored a directive with `confirmed`.
 fn create_status(confirmed: LogPosition) -> WorkerStatus {
@@ -50,7 +51,9 @@ impl Controllers {
     }
 
     /// Confirms a write on controllers 1 and 2. Then runs 1 and 3, on disks that show no trace of it or of a reversion.
-    fn revert_machine_without_evidence() -> (Self, LogPosition) {
+    ///
+    /// With `has_distinct_hosts`, the addresses show that the worker is on the machine of controller 1.
+    fn revert_machine_without_evidence(has_distinct_hosts: bool) -> (Self, LogPosition) {
         let (mut controllers, old_position) = Self::start_with_first_command();
         [3, 1].into_iter().for_each(|number| controllers.kill_node(number));
         let old_disk = fs::read(controllers.get_database_path(1)).unwrap();
@@ -64,6 +67,10 @@ impl Controllers {
         });
         (1..=2).for_each(|number| controllers.kill_node(number));
         fs::write(controllers.get_database_path(1), old_disk).unwrap();
+        let nodes = Arc::make_mut(&mut controllers.config).nodes.iter_mut();
+        for node in nodes.filter(|node| has_distinct_hosts && node.id.number > 1) {
+            node.address = node.address.replace(node.get_peer_host(), &choose_loopback_address().to_string());
+        }
         for number in [1, 3] {
             controllers.start_node(number);
             controllers.nodes[&number].1.observe_worker(WorkerId(1), &create_status(old_position));
@@ -121,7 +128,7 @@ fn old_controller_with_an_old_or_empty_worker_waits_for_the_intact_controller() 
 
 #[test]
 fn leader_on_an_old_disk_erases_no_write_that_two_controllers_confirmed() {
-    let (mut controllers, confirmed) = Controllers::revert_machine_without_evidence();
+    let (mut controllers, confirmed) = Controllers::revert_machine_without_evidence(false);
     let (leader, term) = wait_for(|| controllers.find_leader());
     // No worker reports to it, so the evidence must be on its own disk.
     controllers.start_node(2);
@@ -132,11 +139,19 @@ fn leader_on_an_old_disk_erases_no_write_that_two_controllers_confirmed() {
     assert!(node.contains_position(confirmed));
 }
 
-/// The two disks equal those of a cluster that has lost machine 2 before the write, and that cluster must serve.
 #[test]
-#[should_panic(expected = "known issue")]
 fn machine_that_reverts_without_evidence_serves_no_old_state() {
-    let (controllers, confirmed) = Controllers::revert_machine_without_evidence();
-    let (leader, _) = wait_for(|| controllers.find_leader());
-    assert!(controllers.nodes[&leader].1.contains_position(confirmed), "known issue: the leader lacks {confirmed:?}");
+    let (mut controllers, confirmed) = Controllers::revert_machine_without_evidence(true);
+    let status = create_status(*controllers.nodes[&1].1.attested_position.borrow());
+    assert!(!controllers.can_pass_restart_barrier(1, &status), "a worker of the reverted machine counts");
+    assert!(controllers.can_pass_restart_barrier(3, &status));
+    controllers.start_node(2);
+    controllers.wait_for_state(&[1, 2]);
+    assert!(controllers.nodes.values().all(|(_, node)| node.contains_position(confirmed)));
+}
+
+#[test]
+fn worker_that_outlives_the_controller_on_its_machine_stands_in_for_another() {
+    let (controllers, confirmed) = Controllers::revert_machine_without_evidence(true);
+    assert!(controllers.can_pass_restart_barrier(1, &WorkerStatus { is_admitted: true, ..create_status(confirmed) }));
 }

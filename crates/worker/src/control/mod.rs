@@ -406,6 +406,7 @@ impl Worker {
             roster_position: self.replica.desired.roster.as_ref().map(|roster| roster.position),
             connected_peers: self.peers.list_connected().map(|(id, _)| id).collect(),
             is_recovering: !self.is_serving,
+            is_admitted: self.admission.is_some(),
             has_quorum: self.has_quorum(),
             is_version_confirmed: self.is_version_confirmed(),
             stored: self.replica.stored.get_position(),
