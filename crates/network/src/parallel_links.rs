@@ -215,6 +215,17 @@ impl Network {
 
 /// Applies [`match_links`] to the inventories of `networks`, for `bundles` that have the same receiver and sender.
 pub fn match_bundles(networks: [&Network; 2], bundles: [&[ArcId]; 2]) -> LinkMatches<ArcId> {
+    // A bundle ends with its iBGP session, if it has one.
+    let [old, new] = [0, 1].map(|side| {
+        let has_session = bundles[side].last().is_some_and(|&arc| networks[side].is_session(arc));
+        bundles[side].split_at(bundles[side].len() - usize::from(has_session))
+    });
+    let mut matches = match_physical_links(networks, [old.0, new.0]);
+    matches.pairs.extend(old.1.iter().zip(new.1).map(|(&old, &new)| [old, new]));
+    matches
+}
+
+fn match_physical_links(networks: [&Network; 2], bundles: [&[ArcId]; 2]) -> LinkMatches<ArcId> {
     let match_in_order = || LinkMatches {
         pairs: bundles[0].iter().zip(bundles[1]).map(|(&old, &new)| [old, new]).collect(),
         undecided: Default::default(),
