@@ -1,6 +1,6 @@
 //! Detection of controllers that were elected on old disks, before the nodes that knew better had reported.
 
-use super::{Consensus, ReplicatedState, types::to_position};
+use super::{Consensus, ReplicatedState, pending_restore::PendingRestore, types::to_position};
 use anyhow::ensure;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use metaroute_api::{ApiError, ApiResult};
@@ -12,12 +12,16 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 impl<S: ReplicatedState> Consensus<S> {
     /// Fails while most controllers lack an entry that a node has seen, and this one has no leader to get it from.
-    /// It also fails while a restore keeps it from having one.
+    /// It also fails while a restore needs the operator.
     pub fn check_log(&self) -> ApiResult<()> {
-        self.check_restore()?;
-        let attester = *self.lost_entry_attester.borrow();
-        let mut reports = self.list_current_reports().into_iter();
-        let message = reports.find_map(|(number, report)| Some(report.restore?.describe(number.into())));
+        let (attester, reports) = (*self.lost_entry_attester.borrow(), self.list_current_reports());
+        let has_obstacle = |restore: &PendingRestore| restore.obstacle.is_some();
+        let is_stalled = self.pending_restore.borrow().as_ref().is_some_and(has_obstacle);
+        if is_stalled || reports.len() + 1 < self.list_controller_ids().count() {
+            self.check_restore()?;
+        }
+        let message = (reports.into_iter())
+            .find_map(|(number, report)| Some(report.restore.filter(has_obstacle)?.describe(number.into())));
         match message.or(attester.map(|attester| self.describe_lost_entry(attester))) {
             Some(message) if self.get_leadership().leader.is_none() => Err(ApiError::unavailable(message)),
             _ => Ok(()),
