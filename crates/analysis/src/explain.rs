@@ -26,6 +26,7 @@ use std::{
 /// The most stops that are reported, and the most that they are selected from.
 const STOP_LIMIT: usize = 10;
 const STOP_SEARCH_LIMIT: usize = 500;
+const INNER_DESTINATION_LIMIT: usize = 20;
 
 pub(crate) fn explain_route(model: &Arc<Model>, query: &ExplainQuery, progress: &Progress) -> Result<Explanation> {
     build_explanation(model, query, |destinations| Simulation::converge(model.clone(), destinations, progress))
@@ -46,14 +47,18 @@ fn build_explanation(
         .ok_or_else(|| AnalysisError::Input(format!("unknown router `{}`", query.router)))?;
     let lookup: Lookup = query.destination.parse()?;
     let mut matches = lookup.find_destinations(network);
+    let mut inner_destinations = Vec::new();
     let forwarding_address = match lookup {
         Lookup::Address(address) => address,
         Lookup::Prefix(prefix) => {
+            let longer = network.prefixes().iter().copied().filter(|other| prefix.contains(other) && *other != prefix);
+            let longer = longer.sorted().collect_vec();
+            let address = find_uncovered_address(prefix, &longer).unwrap_or(prefix.addr());
             if matches.is_empty() {
                 matches.extend(find_covering_destinations(network, prefix));
+                inner_destinations = longer;
             }
-            let longer = network.prefixes().iter().copied().filter(|other| prefix.contains(other) && *other != prefix);
-            find_uncovered_address(prefix, &longer.sorted().collect_vec()).unwrap_or(prefix.addr())
+            address
         }
     };
     let packet_matches = network.find_matching_destinations(forwarding_address).collect_vec();
@@ -90,6 +95,8 @@ fn build_explanation(
         .unwrap_or(PacketOutcome::Dropped),
         forwarding_matches: forwarding_matches.collect(),
         prohibited_longer_matches: found.prohibited_longer_matches,
+        inner_destination_count: inner_destinations.len(),
+        inner_destinations: inner_destinations.into_iter().take(INNER_DESTINATION_LIMIT).collect(),
         origins: Vec::new(),
         crashed_origins: Vec::new(),
         candidates: Vec::new(),

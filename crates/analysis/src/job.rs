@@ -116,6 +116,7 @@ pub(crate) enum TaskOutput {
 
 /// The result of a whole job.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "a job has one report")]
 pub enum JobReport {
     DryRun(Box<DryRunReport>),
     Explain(Explanation),

@@ -48,7 +48,7 @@ pub struct ChangedLine {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Item {
     pub hash: u64,
-    pub(crate) text: String,
+    pub text: String,
 }
 
 impl Item {

@@ -57,6 +57,13 @@ pub struct Explanation {
     /// For a lookup of anything but a destination: longer matches that are prohibited at `router`.
     #[schema(value_type = Vec<String>)]
     pub prohibited_longer_matches: Vec<IpNet>,
+    /// For a lookup of a prefix that is no destination: the first destinations within it.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub inner_destinations: Vec<IpNet>,
+    /// The number of all of those.
+    #[serde(default)]
+    pub inner_destination_count: usize,
     /// The routers that originate `prefix`.
     pub origins: Vec<String>,
     /// The routers that would originate `prefix`, but have crashed or have no worker.

@@ -1,6 +1,7 @@
 //! Finds the cause of a route change, by evaluating both paths under both policies and inventories. That takes the
 //! reference evaluator, so it happens once for the merged output of all slices.
 
+use super::edited_entries::EditedEntries;
 use super::trace::ChangeTrace;
 use super::{NEW, OLD};
 use crate::correspondence::{describe_ambiguous_links, match_arc};
@@ -14,7 +15,8 @@ use foldhash::HashMap;
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_policy::{ComponentId, Policy, Sources, Span, Weight, compile};
 use rayon::prelude::*;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 /// The `usize` of a variant is the side that lacks the item or prohibits the path of the other side.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -59,6 +61,7 @@ pub struct CauseFinder {
     evaluators: [Arc<PathEvaluator>; 2],
     /// About the change as a whole, so no slice computes them.
     pub(crate) warnings: Vec<String>,
+    edited_entries: Arc<OnceLock<EditedEntries>>,
 }
 
 impl std::fmt::Debug for CauseFinder {
@@ -75,7 +78,7 @@ impl CauseFinder {
         let unmatched_rules = (changed.bindings.warnings().len() <= base.bindings.warnings().len())
             .then(|| describe_unmatched_rules([&base.policy, &changed.policy], &changed.network, &changed.bindings));
         let warnings = [unmatched_rules.flatten(), describe_ambiguous_links([&base.network, &changed.network])];
-        Self { warnings: warnings.into_iter().flatten().collect(), evaluators }
+        Self { warnings: warnings.into_iter().flatten().collect(), evaluators, edited_entries: Arc::default() }
     }
 
     /// Each array has the base, then the change.
@@ -100,9 +103,26 @@ impl CauseFinder {
         };
         let (causes, mut descriptions): (Vec<_>, _) =
             (changes.par_iter().map(find_cause).collect(), HashMap::default());
-        let describe =
-            |cause| descriptions.entry(cause).or_insert_with(|| describe_cause(cause, &self.evaluators)).clone();
-        causes.into_iter().map(describe).collect()
+        let describe_once = |cause| {
+            let traces =
+                causes.iter().zip(changes).filter(|&(&other, _)| other == cause).filter_map(|(_, change)| change.0);
+            let entries = self.describe_edited_entries(cause, traces).map(|entries| format!("; {entries}"));
+            describe_cause(cause, &self.evaluators) + &entries.unwrap_or_default()
+        };
+        causes.iter().map(|&cause| descriptions.entry(cause).or_insert_with(|| describe_once(cause)).clone()).collect()
+    }
+
+    /// Names the edited entries that concern the prefixes of `traces`, if `cause` is a prohibition.
+    fn describe_edited_entries<'a>(
+        &self,
+        cause: Cause,
+        traces: impl Iterator<Item = &'a ChangeTrace>,
+    ) -> Option<String> {
+        let Cause::Prohibited(side, span) = cause else { return None };
+        let [old, new] = [OLD, NEW].map(|side| &self.evaluators[side].policy.sources);
+        let edit = self.edited_entries.get_or_init(|| EditedEntries::new(old, new));
+        let entries = BTreeSet::from_iter(traces.flat_map(|trace| edit.find_entries(trace.prefix)));
+        edit.describe_entries(&entries, &self.evaluators[side].locate_source(span))
     }
 
     pub(super) fn describe_sample(

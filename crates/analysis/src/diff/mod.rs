@@ -2,6 +2,7 @@
 
 mod cause;
 mod count;
+mod edited_entries;
 mod pair;
 mod rows;
 mod sample;

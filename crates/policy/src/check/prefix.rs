@@ -65,6 +65,16 @@ pub(super) fn compute_slot<'a>(labels: impl IntoIterator<Item = (&'a str, Option
 /// The union of several lists.
 struct Concatenation(PrefixList);
 
+/// Returns the offsets of the line of an export that `cause` starts with, unless that line is too long to quote.
+fn find_error_line(text: &crate::SourceText, cause: &str) -> Option<(u32, u32)> {
+    const MAX_LINE_BYTES: usize = 500;
+    let number: usize = cause.strip_prefix("line ")?.split([':', ',']).next()?.parse().ok()?;
+    let text = text.to_text();
+    let line = text.lines().nth(number.checked_sub(1)?).filter(|line| line.len() <= MAX_LINE_BYTES)?.trim();
+    let start = line.as_ptr().addr() - text.as_ptr().addr();
+    Some((start as u32, (start + line.len()) as u32))
+}
+
 impl<'a> Checker<'a> {
     /// Checks the right side of `prefix in`.
     pub(super) fn check_prefix_list(&mut self, list: Term<'a>) -> Option<PrefixListId> {
@@ -154,7 +164,7 @@ impl<'a> Checker<'a> {
         let parsed = match self.data_files.get(&(file, kind)) {
             Some(parsed) => parsed.clone().unwrap_or_else(|| self.files.load_file(file, kind)),
             None if kind != FileKind::PrefixList || is_json(path) => {
-                self.accept_export(term, path, self.files.load_file(file, kind))?
+                self.accept_export(term, (file, path), self.files.load_file(file, kind))?
             }
             None if self.files.get_file_text(file).chunks().iter().all(|chunk| chunk.trim_start().is_empty()) => {
                 // A failed export must not silently disable a filter.
@@ -179,8 +189,17 @@ impl<'a> Checker<'a> {
     }
 
     /// Counts the entries of an exported file toward the limit. An error is fatal, so that no rule parses it again.
-    fn accept_export(&mut self, term: Term<'a>, path: &str, parsed: Arc<ParsedFile>) -> Option<Arc<ParsedFile>> {
-        let describe_error = |cause| Diagnostic::error(term.span(), format!("cannot read `{path}`: {cause}"));
+    fn accept_export(
+        &mut self,
+        term: Term<'a>,
+        (file, path): (u32, &str),
+        parsed: Arc<ParsedFile>,
+    ) -> Option<Arc<ParsedFile>> {
+        let text = self.files.get_file_text(file);
+        let describe_error = |cause: &String| {
+            let span = find_error_line(text, cause).map_or(term.span(), |(start, end)| Span { file, start, end });
+            Diagnostic::error(span, format!("cannot read `{path}`: {cause}"))
+        };
         parsed.content.as_ref().map_err(|cause| self.diagnostics.push_fatal(describe_error(cause))).ok()?;
         if let Some(defect) = &parsed.defect {
             self.submission_errors.push(describe_error(defect));

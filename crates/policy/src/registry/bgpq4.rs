@@ -74,7 +74,19 @@ pub(super) fn parse_named_list(text: &str) -> Result<(String, Entries<PrefixRang
             ),
             _ => Err(format!("the prefix {prefix} must either be `exact` or have a length range")),
         };
-    Ok((name.clone(), Entries { items: entries.iter().map(convert_entry).try_collect()?, defect }))
+    let items = entries.iter().enumerate().map(|(index, entry)| {
+        convert_entry(entry).map_err(|message| match find_entry_line(text, entries.len() - 1 - index) {
+            Some(line) => format!("line {line}: {message}"),
+            None => message,
+        })
+    });
+    Ok((name.clone(), Entries { items: items.try_collect()?, defect }))
+}
+
+/// Returns the line of the entry that `later_count` entries follow. Each entry has one member `prefix`.
+fn find_entry_line(text: &str, later_count: usize) -> Option<usize> {
+    let (offset, _) = text.rmatch_indices("\"prefix\"").nth(later_count)?;
+    Some(text[..offset].matches('\n').count() + 1)
 }
 
 /// Reads one list with the members of each entry in the order in which `bgpq4` writes them.

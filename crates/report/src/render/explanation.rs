@@ -13,6 +13,15 @@ pub fn render_explanation(explanation: &Explanation, format: Format) -> String {
         for longer_match in &explanation.prohibited_longer_matches {
             document.add_paragraph(&format!("The longer match {longer_match} is prohibited at {router}."));
         }
+        if let count @ 1.. = explanation.inner_destination_count {
+            let (count, first) =
+                (format_count(count as u64, "destination"), explanation.inner_destinations.iter().join(", "));
+            let suffix =
+                if explanation.inner_destinations.len() < explanation.inner_destination_count { ", ..." } else { "." };
+            document.add_paragraph(&format!(
+                "The prefix that you gave is no destination. It contains {count}: {first}{suffix}"
+            ));
+        }
         document.add_paragraph(&describe_forwarding(explanation));
         document.add_paragraph(&match origins.len() {
             0 => format!("No live router originates {prefix}."),

@@ -10,14 +10,20 @@ use super::sweep::{add_failures, summarize_sweep};
 use super::traffic::{summarize_latency, summarize_traffic};
 use super::{format_counts, render_phases};
 use crate::decision::{format_count, qualify_state, summarize_names};
-use crate::{Authorization, DryRunReport, Verdict, VerdictState};
+use crate::{Authorization, ChangeKind, DryRunReport, Verdict, VerdictState};
 use itertools::Itertools;
 
 /// Renders the decision and its reason, a summary of the change and its effect, and then the details.
 pub fn render_verdict(verdict: &Verdict, format: Format) -> String {
     let summary = Document::render(format, |document| {
         let effect = summarize_effect(&verdict.report);
-        let lines = [summarize_authorization(verdict), summarize_change(verdict), effect, summarize_context(verdict)];
+        let lines = [
+            describe_losses(&verdict.report),
+            summarize_authorization(verdict),
+            summarize_change(verdict),
+            effect,
+            summarize_context(verdict),
+        ];
         let lines = lines.concat();
         add_summary(document, &format_decision(verdict), verdict.reason.as_deref(), lines);
         add_warnings(document, &verdict.report);
@@ -71,6 +77,12 @@ fn add_summary(document: &mut Document, title: &str, reason: Option<&str>, mut l
 
 fn add_warnings(document: &mut Document, report: &DryRunReport) {
     report.warnings.iter().for_each(|warning| document.add_paragraph(&format!("Warning: {warning}")));
+}
+
+/// Returns the main cause of the lost routes, if there are any.
+fn describe_losses(report: &DryRunReport) -> Vec<String> {
+    let causes = report.diff.iter().flat_map(|diff| &diff.causes).filter(|cause| cause.kind == ChangeKind::Lost);
+    causes.take(1).map(|cause| format!("Main cause of the losses: {}", cause.description)).collect()
 }
 
 fn summarize_authorization(verdict: &Verdict) -> Vec<String> {
