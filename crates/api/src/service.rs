@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures_util::stream::BoxStream;
 use metaroute_analysis::{Explanation, LinkLoad, SweepReport};
 use metaroute_network::{EventScript, Network};
+use metaroute_policy::Sources;
 use metaroute_protocol::types::*;
 use tokio::sync::watch;
 
@@ -81,7 +82,15 @@ pub trait ReviewPlane {
     async fn get_request(&self, id: String) -> ApiResult<RequestStatus>;
 
     /// Returns the edited policy files of a change request.
-    async fn get_request_files(&self, id: String) -> ApiResult<RequestFiles>;
+    async fn get_request_files(&self, id: String) -> ApiResult<PolicyEdit>;
+
+    async fn get_approval_rule(&self) -> ApiResult<ApprovalRule>;
+
+    /// Returns the policy of a committed version. An unknown version is `BadInput`.
+    async fn get_version_policy(&self, version: u64) -> ApiResult<Sources>;
+
+    /// Lists committed versions without their files.
+    async fn list_versions(&self, query: HistoryQuery) -> ApiResult<History>;
 
     /// Approves or closes a change request, and returns its new status.
     async fn review_request(&self, caller: Caller, id: String, action: ReviewAction) -> ApiResult<RequestStatus>;

@@ -3,6 +3,24 @@
 type Right = "read" | "verify" | "deploy" | "admin";
 type Identity = { name: string; right: Right };
 type Sources = { root: string; files: Record<string, string> };
+type TextEdit = { start_length: number; text: string; end_length: number };
+type PolicyEdit = { version: number; root: string; files: Record<string, TextEdit | null> };
+type ApprovalRule = "none" | "overrides" | "all";
+type ChangeRequest = {
+  id: string;
+  kind: string;
+  state: string;
+  author: string;
+  subject: string;
+  time: string;
+  overrides: string;
+  edit_hash: string;
+  approvals: { name: string; time: string }[];
+  version: number | null;
+  missing_approval_count: number;
+  diff: string | null;
+};
+type ActionRecord = { time: string; author: string; approvers?: string[]; summary: string; detail?: string };
 type ProgressUpdate = { stage: string; completed_count: number; total_count: number };
 
 type NodeStatus = {
@@ -84,7 +102,11 @@ type Derivation = {
   properties: Record<string, string>;
   children: Derivation[];
 };
-type SourceReport = { diagnostics: Diagnostic[]; check: { accepted: boolean; derivation: Derivation } | null };
+type SourceReport = {
+  diagnostics: Diagnostic[];
+  unused_files: string[];
+  check: { accepted: boolean; derivation: Derivation } | null;
+};
 
 type ChangeCounts = { lost_count: number; gained_count: number; changed_count: number };
 type DiffGroup = ChangeCounts & { name: string };
@@ -201,6 +223,15 @@ type Verdict = {
   comparisons: StateComparison[];
   findings: Finding[];
   assertions_hash?: string;
+  edit_hash?: string;
+  authorization?: {
+    change_request: string | null;
+    approvers: string[];
+    deployer: string | null;
+    is_emergency: boolean;
+  };
+  attached_assertions?: string[];
+  detached_versions?: number[];
   undecided_assertions: { text: string; reason: string }[];
   assertions: AssertionResult[];
   warnings: string[];
@@ -238,6 +269,8 @@ type Explanation = {
   forwarding_outcome: "delivered" | "discarded" | "dropped";
   forwarding_matches: { router: string; prefix: string }[];
   prohibited_longer_matches: string[];
+  inner_destinations: string[];
+  inner_destination_count: number;
   origins: string[];
   crashed_origins: string[];
   path_without_failures: string[];
@@ -275,6 +308,8 @@ type SourceEdit = { base: VersionSource; sources: Sources };
 /** `overrides` and `submission` are for exactly these sources. */
 type Draft = SourceEdit & {
   message: string;
+  /** Those to attach to its version, separated by semicolons. */
+  assertions: string;
   overrides: Overrides;
   submission: Submission;
   beforeMerge?: SourceEdit;

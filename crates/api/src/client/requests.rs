@@ -22,6 +22,16 @@ impl Client {
         self.send_write(Method::POST, &(format_request_path(id)? + "/review"), encode_body(action)?)
     }
 
+    /// Returns which changes need a second author.
+    pub fn get_approval_rule(&self) -> ApiResult<ApprovalSetting> {
+        self.get_json("/v1/approval")
+    }
+
+    /// Lists committed versions without their files, newest first.
+    pub fn list_versions(&self, query: HistoryQuery) -> ApiResult<History> {
+        self.query_json("/v1/versions", &query)
+    }
+
     /// Sets the changes that need a second author.
     pub fn set_approval_rule(&self, rule: ApprovalRule) -> ApiResult<PendingRequest> {
         self.send_write(Method::PUT, "/v1/approval", encode_body(&ApprovalSetting { rule })?)

@@ -4,6 +4,7 @@ use super::body::{Input, Operation, QueryInput, create_csv_response};
 use super::request_context::WriteQuery;
 use super::request_handlers::create_write_response;
 use super::response_limits::ResponseBudgets;
+use super::review_handlers::expand_edit;
 use crate::regions::{RegionDetail, RegionQuery};
 use crate::uploads::{ChunkIndexes, Upload};
 use crate::validation::{authorize_overrides, is_undo};
@@ -79,8 +80,9 @@ pub(super) async fn verify_policy(
     plane: Plane,
     operation: Operation,
     Extension(identity): Extension<Identity>,
-    request: Expanded<VerifyRequest>,
+    mut request: Expanded<VerifyRequest>,
 ) -> ApiResult<Response> {
+    expand_edit(&plane, &mut request.0.policy, request.0.policy_edit.take()).await?;
     authorize_overrides(&request.0.overrides, &identity, false)?;
     Ok(operation.respond_with(|caller| async move { plane.verify_policy(caller, request.0).await }).await)
 }
@@ -94,6 +96,7 @@ pub(super) async fn roll_out(
     Extension(identity): Extension<Identity>,
     mut request: Expanded<RolloutRequest>,
 ) -> ApiResult<Response> {
+    expand_edit(&plane, &mut request.0.policy, request.0.policy_edit.take()).await?;
     authorize_overrides(&request.0.overrides, &identity, is_undo(&request.0))?;
     operation.override_request_id(&mut request.0.request_id);
     request.0.validate()?;
@@ -141,8 +144,13 @@ pub(super) async fn change_worker(
 
 /// List a router's candidates for a destination, and why each lost
 #[utoipa::path(post, path = "/v1/explain", request_body = ExplainRequest, responses((status = OK, body = Explanation)))]
-pub(super) async fn explain_route(plane: Plane, operation: Operation, request: Expanded<ExplainRequest>) -> Response {
-    operation.respond_with(|caller| async move { plane.explain_route(caller, request.0).await }).await
+pub(super) async fn explain_route(
+    plane: Plane,
+    operation: Operation,
+    mut request: Expanded<ExplainRequest>,
+) -> ApiResult<Response> {
+    expand_edit(&plane, &mut request.0.policy, request.0.policy_edit.take()).await?;
+    Ok(operation.respond_with(|caller| async move { plane.explain_route(caller, request.0).await }).await)
 }
 
 /// Simulate every single failure; closing the connection cancels it

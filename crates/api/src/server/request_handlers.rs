@@ -32,7 +32,7 @@ pub(super) async fn get_request(plane: Plane, Path(id): Path<String>) -> ApiResu
 
 /// The policy files that a change request edits
 #[utoipa::path(get, path = "/v1/requests/{id}/files", params(("id" = String, Path)),
-    responses((status = OK, body = RequestFiles)))]
+    responses((status = OK, body = PolicyEdit)))]
 pub(super) async fn get_request_files(plane: Plane, budgets: Budgets, Path(id): Path<String>) -> ApiResult<Response> {
     budgets.send_versions(plane.get_request_files(id)).await
 }
@@ -47,6 +47,12 @@ pub(super) async fn review_request(
     Input(action): Input<ReviewAction>,
 ) -> ApiResult<Json<RequestStatus>> {
     plane.review_request(caller.0, id, action).await.map(Json)
+}
+
+/// The changes that need a second author
+#[utoipa::path(get, path = "/v1/approval", responses((status = OK, body = ApprovalSetting)))]
+pub(super) async fn get_approval_rule(plane: Plane) -> ApiResult<Json<ApprovalSetting>> {
+    plane.get_approval_rule().await.map(|rule| Json(ApprovalSetting { rule }))
 }
 
 /// Set the changes that need a second author

@@ -2,7 +2,9 @@
 
 use super::body::{Input, QueryInput};
 use super::control_handlers::{Budgets, Plane};
-use crate::{ApiError, ApiResult, History, HistoryQuery, PullRequest, Refusal, run_computation};
+use crate::{
+    ApiError, ApiResult, History, HistoryQuery, PolicyEdit, PullRequest, Refusal, SourceReport, run_computation,
+};
 use axum::{Json, response::Response};
 use metaroute_merge::{CheckError, MergeVersions, SourceDiff, check_merge, find_invalid_file, merge_policies};
 use metaroute_policy::{Sources, compile};
@@ -22,7 +24,9 @@ pub(super) struct SourceDiffQuery {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct MergeRequest {
-    policy: Sources,
+    policy: Option<Sources>,
+    /// A short form of `policy`. The result then has that form too.
+    policy_edit: Option<PolicyEdit>,
     base_version: u64,
     target_version: u64,
 }
@@ -31,17 +35,68 @@ pub(super) struct MergeRequest {
 #[derive(Serialize, ToSchema)]
 pub(super) struct MergeReport {
     /// At each conflict it has the text of the request.
-    policy: Sources,
+    policy: MergedPolicy,
     /// At each conflict it has the text of `target_version`. Null if the texts have no conflict.
-    their_policy: Option<Sources>,
+    their_policy: Option<MergedPolicy>,
     /// Both sides of each of the first 10 conflicts. If `their_policy` is null, the texts merge but their effects conflict.
     conflicts: Vec<String>,
 }
 
-async fn read_sources(plane: &Plane, version: u64) -> ApiResult<Sources> {
-    let mut history = plane.get_history(HistoryQuery { limit: 1, max_version: Some(version) }).await?;
-    let record = history.versions.pop().filter(|record| record.version == version);
-    Ok(record.ok_or_else(|| ApiError::bad_input(format!("version {version} does not exist")))?.source)
+/// A policy in the form that the request has. An edit is one of `target_version`.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum MergedPolicy {
+    Whole(Sources),
+    Edit(PolicyEdit),
+}
+
+async fn apply_edit(plane: &Plane, edit: PolicyEdit) -> ApiResult<Sources> {
+    let base = plane.get_version_policy(edit.version).await?;
+    let policy = tokio::task::spawn_blocking(move || edit.apply(&base)).await.map_err(ApiError::internal)?;
+    let policy = policy.map_err(ApiError::bad_input)?;
+    policy.check_size().map_or(Ok(policy), |message| Err(ApiError::bad_input(message)))
+}
+
+/// Sets `policy` to the result of `edit`, if there is one.
+pub(super) async fn expand_edit(
+    plane: &Plane,
+    policy: &mut Option<Sources>,
+    edit: Option<PolicyEdit>,
+) -> ApiResult<()> {
+    match edit {
+        Some(_) if policy.is_some() => {
+            return Err(ApiError::bad_input("the request has both `policy` and `policy_edit`"));
+        }
+        Some(edit) => *policy = Some(apply_edit(plane, edit).await?),
+        None => {}
+    }
+    Ok(())
+}
+
+/// Compile an edit of a version and derive its properties
+#[utoipa::path(post, path = "/v1/check-edit", request_body = PolicyEdit, responses((status = OK, body = SourceReport)))]
+pub(super) async fn check_edit(plane: Plane, Input(edit): Input<PolicyEdit>) -> ApiResult<Json<SourceReport>> {
+    let sources = apply_edit(&plane, edit).await?;
+    run_computation(move || SourceReport::from_sources(&sources).map(Json)).await
+}
+
+async fn read_policies(plane: &Plane, query: &SourceDiffQuery) -> ApiResult<(Sources, Sources)> {
+    tokio::try_join!(plane.get_version_policy(query.old_version), plane.get_version_policy(query.new_version))
+}
+
+/// The policy of one version as an edit of another
+#[utoipa::path(get, path = "/v1/source-edit", params(SourceDiffQuery), responses((status = OK, body = PolicyEdit)))]
+pub(super) async fn compute_edit(
+    plane: Plane,
+    budgets: Budgets,
+    query: QueryInput<SourceDiffQuery>,
+) -> ApiResult<Response> {
+    let query = query?.0;
+    let read = async {
+        let (old, new) = read_policies(&plane, &query).await?;
+        run_computation(move || Ok(PolicyEdit::compute(query.old_version, &old, &new))).await
+    };
+    budgets.send_versions(read).await
 }
 
 /// Committed versions without their files, newest first
@@ -51,12 +106,7 @@ pub(super) async fn list_versions(
     budgets: Budgets,
     query: QueryInput<HistoryQuery>,
 ) -> ApiResult<Response> {
-    let read = async {
-        let mut history = plane.get_history(query?.0).await?;
-        history.versions.iter_mut().for_each(|record| record.source.files.clear());
-        Ok(history)
-    };
-    budgets.send_versions(read).await
+    budgets.send_versions(plane.list_versions(query?.0)).await
 }
 
 /// One diff for each file that differs between two versions
@@ -66,9 +116,9 @@ pub(super) async fn diff_sources(
     budgets: Budgets,
     query: QueryInput<SourceDiffQuery>,
 ) -> ApiResult<Response> {
-    let SourceDiffQuery { old_version, new_version } = query?.0;
+    let query = query?.0;
     let read = async {
-        let (old, new) = tokio::try_join!(read_sources(&plane, old_version), read_sources(&plane, new_version))?;
+        let (old, new) = read_policies(&plane, &query).await?;
         run_computation(move || Ok(SourceDiff::compute_by_file(&old, &new))).await
     };
     budgets.send_versions(read).await
@@ -84,12 +134,15 @@ pub(super) async fn merge_edit(
     budgets.send_versions(compute_merge(plane, request)).await
 }
 
-async fn compute_merge(plane: Plane, request: MergeRequest) -> ApiResult<MergeReport> {
+async fn compute_merge(plane: Plane, mut request: MergeRequest) -> ApiResult<MergeReport> {
+    let is_edit = request.policy_edit.is_some();
+    expand_edit(&plane, &mut request.policy, request.policy_edit.take()).await?;
+    let local = request.policy.ok_or_else(|| ApiError::bad_input("a merge needs `policy` or `policy_edit`"))?;
     let target_request = PullRequest { version: Some(request.target_version), ..PullRequest::default() };
     let (base, target) =
-        tokio::try_join!(read_sources(&plane, request.base_version), plane.pull_version(target_request))?;
+        tokio::try_join!(plane.get_version_policy(request.base_version), plane.pull_version(target_request))?;
     run_computation(move || {
-        let local = request.policy.normalize_files();
+        let local = if is_edit { local } else { local.normalize_files() };
         let versions = MergeVersions { base: &base, local: &local, deployed: &target.policy };
         let merge = merge_policies(versions);
         if let Some(file) = find_invalid_file(&local, &merge.conflicts) {
@@ -106,7 +159,15 @@ async fn compute_merge(plane: Plane, request: MergeRequest) -> ApiResult<MergeRe
             }
         }
         let their_policy = (!merge.conflicts.is_empty()).then(|| merge_policies(versions.swap_sides()).result);
-        Ok(MergeReport { policy: merge.result, their_policy, conflicts })
+        let encode_policy = |policy| match is_edit {
+            true => MergedPolicy::Edit(PolicyEdit::compute(target.version, &target.policy, &policy)),
+            false => MergedPolicy::Whole(policy),
+        };
+        Ok(MergeReport {
+            policy: encode_policy(merge.result),
+            their_policy: their_policy.map(encode_policy),
+            conflicts,
+        })
     })
     .await
 }

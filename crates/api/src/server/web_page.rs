@@ -20,11 +20,11 @@ const FILES: &[(&str, &str, &str)] = embed_files! {
     "text/css; charset=utf-8" => ["style.css"],
     "image/svg+xml" => ["icon.svg"],
     "text/javascript; charset=utf-8" => [
-        "api.js", "causes.js", "codemirror.js", "connection.js", "diagnostic.js", "diff.js", "documents.js", "dom.js",
-        "draft.js", "editor.js", "explanation.js", "explorer.js", "health.js", "history.js", "incidents.js",
-        "layout.js", "loads.js", "location.js", "main.js", "map.js", "merge.js", "overrides.js", "overview.js",
-        "plot.js", "proof.js", "region.js", "review.js", "rollouts.js", "storage.js", "submission.js", "table.js",
-        "traffic.js", "verdict.js", "version.js",
+        "actions.js", "api.js", "causes.js", "codemirror.js", "connection.js", "diagnostic.js", "diff.js",
+        "documents.js", "dom.js", "draft.js", "editor.js", "explanation.js", "explorer.js", "health.js", "history.js",
+        "incidents.js", "layout.js", "loads.js", "location.js", "main.js", "map.js", "merge.js", "overrides.js",
+        "overview.js", "plot.js", "proof.js", "region.js", "request.js", "requests.js", "review.js", "rollouts.js",
+        "sources.js", "storage.js", "submission.js", "table.js", "traffic.js", "verdict.js", "version.js",
     ],
 };
 

@@ -306,7 +306,19 @@ impl ReviewPlane for MockController {
         refuse_operation()
     }
 
-    async fn get_request_files(&self, _: String) -> ApiResult<RequestFiles> {
+    async fn get_request_files(&self, _: String) -> ApiResult<PolicyEdit> {
+        refuse_operation()
+    }
+
+    async fn get_approval_rule(&self) -> ApiResult<ApprovalRule> {
+        refuse_operation()
+    }
+
+    async fn get_version_policy(&self, _: u64) -> ApiResult<metaroute_policy::Sources> {
+        refuse_operation()
+    }
+
+    async fn list_versions(&self, _: HistoryQuery) -> ApiResult<History> {
         refuse_operation()
     }
 

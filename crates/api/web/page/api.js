@@ -1,5 +1,7 @@
 // The client of the HTTP API. The token is kept for this tab only.
 
+import { applyPolicyEdit, encodePolicyEdit } from "./sources.js";
+
 const TOKEN_KEY = "metaroute-token";
 const RIGHTS = ["read", "verify", "deploy", "admin"];
 export const POLL_TIMEOUT_MS = 5000;
@@ -89,14 +91,45 @@ export const fetchControllerStates = () =>
     .catch(() => undefined);
 
 /**
- * Fetches a version with its source; by default the newest.
+ * Fetches a version with its source; by default the newest. With a `known` version, it fetches only their difference.
  * @param {number} [version]
+ * @param {VersionSource} [known]
  * @returns {Promise<VersionRecord | undefined>}
  */
-export async function fetchVersion(version) {
-  const [record] = (await requestJson(`history?limit=1${version ? `&max_version=${version}` : ""}`)).versions;
-  return !version || record?.version === version ? record : undefined;
+export async function fetchVersion(version, known) {
+  const base = known?.version && (await isInHistory(known)) ? known : undefined;
+  const query = `limit=1${version ? `&max_version=${version}` : ""}`;
+  const [record] = (await requestJson(`${base ? "versions" : "history"}?${query}`)).versions;
+  if (version && record?.version !== version) return;
+  if (!base) return record;
+  const edit = await requestJson(`source-edit?old_version=${base.version}&new_version=${record.version}`);
+  return { ...record, source: applyPolicyEdit(base.source, edit) };
 }
+
+/**
+ * Merges `edit` into `target`. At each conflict, `policy` has the text of the edit, and `theirPolicy` that of `target`.
+ * @type {(edit: SourceEdit, target: VersionSource) => Promise<{ policy: Sources, theirPolicy: Sources | null, conflicts: string[] }>}
+ */
+export const fetchMerge = async ({ base, sources }, target) => {
+  const body = {
+    policy_edit: encodePolicyEdit(base, sources),
+    base_version: base.version,
+    target_version: target.version,
+  };
+  const { policy, their_policy, conflicts } = await requestWithIdleTimeout("merge", body);
+  const applyEdit = (/** @type {PolicyEdit} */ edit) => applyPolicyEdit(target.source, edit);
+  return { policy: applyEdit(policy), theirPolicy: their_policy && applyEdit(their_policy), conflicts };
+};
+
+/** Sends a write, and repeats it with the same ID through a change of leader. @type {(path: string, body: object) => ReturnType<typeof requestJson>} */
+export const requestWrite = (path, body) => {
+  const url = `${path}?request_id=${crypto.randomUUID()}`;
+  return retryRequest(
+    () => requestWithIdleTimeout(url, body),
+    () => {},
+    new AbortController().signal,
+  );
+};
 
 /** Returns false if a restore discarded `base`. @param {VersionSource} base */
 export async function isInHistory({ version, source_hash }) {

@@ -85,7 +85,7 @@ export const rankStops = ({ stops, path_without_failures: path }, findEdit) => {
  * @type {(explanation: Explanation, status: Status) => string[] | undefined}
  */
 export const findAbsence = (
-  { router, prefix, path, origins, crashed_origins, candidates, stops },
+  { router, prefix, path, inner_destination_count, origins, crashed_origins, candidates, stops },
   { outage, events },
 ) => {
   if (path.length) return;
@@ -99,6 +99,8 @@ export const findAbsence = (
   );
   if (crashes.length)
     return ["origin down", `No live router originates ${prefix}: ${[...crashes, ...withdrawals].join("; ")}.`];
+  if (inner_destination_count && !withdrawals.length)
+    return ["no destination", `No destination covers all of ${prefix}.`];
   return withdrawals.length
     ? ["withdrawn", `${prefix} is withdrawn by an event in force: ${withdrawals.join(", ")}.`]
     : ["no origin", `No live router originates ${prefix}.`];

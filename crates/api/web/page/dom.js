@@ -5,7 +5,19 @@ import { ApiError } from "./api.js";
 /** The class that gives each state its color. */
 const TONES = new Map(
   Object.entries({
-    good: ["up", "passed", "deployed", "accepted", "holds", "routed", "selected", "multipath", "gained", "converged", "recovery"],
+    good: [
+      "up",
+      "passed",
+      "deployed",
+      "accepted",
+      "holds",
+      "routed",
+      "selected",
+      "multipath",
+      "gained",
+      "converged",
+      "recovery",
+    ],
     warning: ["recovering", "committed", "unknown", "converging", "down", "warning", "events"],
     bad: ["unreachable", "rejected", "refused", "fails", "prohibited", "lost", "error", "failure"],
     active: ["changed", "leader", "verifying", "preparing", "activating", "rollout"],

@@ -1,24 +1,41 @@
 // The change that is being prepared. Its base, overrides and verdict belong to its sources, and change with them.
 
 import { NO_OVERRIDES, formatOverrides } from "./overrides.js";
+import { encodePolicyEdit, listEditedFiles } from "./sources.js";
 
 /** @type {(base: VersionSource) => Draft} */
-const createDraft = (base) => ({ base, sources: base.source, message: "", overrides: NO_OVERRIDES, submission: {} });
+const createDraft = (base) => ({
+  base,
+  sources: base.source,
+  message: "",
+  assertions: "",
+  overrides: NO_OVERRIDES,
+  submission: {},
+});
 
 /** @type {VersionSource} */
 let newest = { version: 0, source: { root: "", files: { "": "" } }, source_hash: "" };
 let draft = createDraft(newest);
-/** @type {string[]} */
 let eventsHash = "";
 let assertionsHash = "";
+/** @type {ApprovalRule} */
+let approvalRule = "none";
 /** @type {Set<() => void>} */
 const listeners = new Set();
 
 export const getDraft = () => draft;
 export const getNewestVersion = () => newest;
 
-export const isEdited = () =>
-  Object.entries(draft.sources.files).some(([name, text]) => text !== draft.base.source.files[name]);
+export const isEdited = () => listEditedFiles(draft.base.source, draft.sources).length > 0;
+
+/** Returns `sources` as an edit of a version that the cluster has. */
+export const encodeDraft = (sources = draft.sources) =>
+  encodePolicyEdit(draft.base.isDiscarded ? newest : draft.base, sources);
+
+/** Lists the assertions that the draft attaches to its version. */
+export const listAttachedAssertions = () => draft.assertions.split(";").flatMap((text) => text.trim() || []);
+
+export const getApprovalRule = () => approvalRule;
 
 /** Returns whether the draft has become a version whose source, which may be a merge, is not loaded yet. */
 const isCommitted = () => (draft.submission.verdict?.version ?? 0) > draft.base.version;
@@ -41,7 +58,7 @@ function setDraft(value) {
   for (const listener of listeners) listener();
 }
 
-/** @param {Partial<Pick<Draft, "message" | "overrides" | "submission" | "beforeMerge" | "requestId">>} fields */
+/** @param {Partial<Pick<Draft, "message" | "assertions" | "overrides" | "submission" | "beforeMerge" | "requestId">>} fields */
 export const updateDraft = (fields) => setDraft({ ...draft, ...fields });
 
 /** Replaces the draft by one with `sources`, which is an edit of `base`. @param {VersionSource} base */
@@ -54,6 +71,7 @@ export const applyMerge = (base, sources) =>
     ...createDraft(base),
     sources,
     message: draft.message,
+    assertions: draft.assertions,
     requestId: draft.requestId,
     beforeMerge: { base: draft.base, sources: draft.sources },
   });
@@ -64,15 +82,16 @@ export const applyMerge = (base, sources) =>
  */
 export function undoMerge() {
   if (!draft.beforeMerge || isLocked()) return false;
-  const { beforeMerge, message, requestId } = draft;
-  setDraft({ ...createDraft(beforeMerge.base), sources: beforeMerge.sources, message, requestId });
+  const { beforeMerge, message, assertions, requestId } = draft;
+  setDraft({ ...createDraft(beforeMerge.base), sources: beforeMerge.sources, message, assertions, requestId });
   return true;
 }
 
 /** @type {(name: string, text: string) => void} */
 export const editFile = (name, text) => {
   const sources = { ...draft.sources, files: { ...draft.sources.files, [name]: text } };
-  setDraft({ ...createDraft(draft.base), sources, message: draft.message, requestId: draft.requestId });
+  const { base, message, assertions, requestId } = draft;
+  setDraft({ ...createDraft(base), sources, message, assertions, requestId });
 };
 
 /** Records that a restore discarded `base`. @param {VersionSource} base */
@@ -90,8 +109,10 @@ export function discardBase(base) {
 export function setNewestVersion(version) {
   const isFollowing = draft.base.version === newest.version && !isEdited() && !isLocked();
   newest = version;
-  const { message, beforeMerge } = draft;
-  setDraft(isFollowing ? { ...createDraft(newest), message, beforeMerge } : { ...draft, overrides: NO_OVERRIDES });
+  const { message, assertions, beforeMerge } = draft;
+  setDraft(
+    isFollowing ? { ...createDraft(newest), message, assertions, beforeMerge } : { ...draft, overrides: NO_OVERRIDES },
+  );
 }
 
 /** @param {Status} status */
@@ -100,14 +121,21 @@ export function setGateInputs({ events_hash = "", assertions_hash }) {
   setDraft(draft);
 }
 
+/** @param {ApprovalRule} rule */
+export function setApprovalRule(rule) {
+  if (rule === approvalRule) return;
+  approvalRule = rule;
+  setDraft(draft);
+}
+
 /** Returns why a `passed` verdict no longer applies, if it does not. @param {Verdict | undefined} verdict */
 export function describeOutdatedVerdict(verdict) {
   if (verdict?.state !== "passed") return;
+  const advice = verdict.edit_hash ? "A rollout judges the edit again." : "Verify again.";
   if (newest.version > verdict.base_version)
-    return `Version ${newest.version} was committed after the verdict. Verify again.`;
-  if ((verdict.events_hash ?? "") !== eventsHash) return "The events in force changed after the verdict. Verify again.";
-  if (verdict.assertions_hash !== assertionsHash)
-    return "The stored assertions changed after the verdict. Verify again.";
+    return `Version ${newest.version} was committed after the verdict. ${advice}`;
+  if ((verdict.events_hash ?? "") !== eventsHash) return `The events in force changed after the verdict. ${advice}`;
+  if (verdict.assertions_hash !== assertionsHash) return `The stored assertions changed after the verdict. ${advice}`;
 }
 
 /** Returns why the draft's `passed` verdict does not describe a rollout of the draft, if it does not. */
@@ -119,6 +147,8 @@ export function describeOutdatedSubmission() {
   if (reason) return reason;
   if (formatOverrides(overrides) !== formatOverrides(draft.overrides))
     return "The overrides changed after the verdict. Verify again.";
+  if ((verdict.attached_assertions ?? []).join(";") !== listAttachedAssertions().join(";"))
+    return "The attached assertions changed after the verdict. Verify again.";
 }
 
 export const describeMissingEdit = () =>

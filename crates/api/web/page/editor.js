@@ -1,7 +1,7 @@
 // The policy editor: the draft's files, with a search through all of them.
 
 import { Documents } from "./documents.js";
-import { getControl, getElement, setContent } from "./dom.js";
+import { formatCount, getControl, getElement, setContent } from "./dom.js";
 import {
   addDraftListener,
   editFile,
@@ -11,8 +11,13 @@ import {
   isLocked,
   startDraft,
   undoMerge,
+  updateDraft,
 } from "./draft.js";
 import { scheduleCheck } from "./proof.js";
+import { listEditedFiles } from "./sources.js";
+
+/** The most files that the selector lists. */
+const MAX_LISTED_COUNT = 200;
 
 const fileSelector = getControl("file");
 const fileFilter = getControl("file-filter");
@@ -59,11 +64,18 @@ export function initializeEditor() {
 /**
  * Shows the editor with a draft of `version`, unless a request is in progress or the user keeps their edits.
  * @param {VersionSource} version
+ * @param {Pick<Draft, "sources" | "message" | "assertions" | "overrides">} [edit] That of a change request.
  */
-export function openVersion(version) {
+export function openVersion(version, edit) {
   if (!isLocked()) {
     if (isEdited() && !confirm("Discard the edits in the policy editor?")) return;
-    startDraft(version);
+    startDraft(version, edit?.sources, edit?.message);
+    if (edit) {
+      updateDraft({ assertions: edit.assertions, overrides: edit.overrides });
+      const [name] = listEditedFiles(version.source, edit.sources);
+      if (name) documents.showFile(name);
+      showFileNames();
+    }
   }
   location.hash = "policy";
 }
@@ -83,9 +95,12 @@ function listMatchingFiles() {
 function showFileNames() {
   const names = [...new Set([...listMatchingFiles(), documents.name])];
   names.sort((left, right) => Number(isFileEdited(right)) - Number(isFileEdited(left)));
+  const listed = names.filter((name, index) => index < MAX_LISTED_COUNT || name === documents.name);
+  const omittedLabel = `${formatCount(names.length - listed.length)} more: use "Find a file"`;
   setContent(
     fileSelector,
-    names.map((name) => new Option(formatFileLabel(name), name, false, name === documents.name)),
+    listed.map((name) => new Option(formatFileLabel(name), name, false, name === documents.name)),
+    listed.length < names.length && Object.assign(new Option(omittedLabel), { disabled: true }),
   );
 }
 

@@ -1,7 +1,8 @@
 // The path of one route, and why it won or where it was stopped.
 
 import { findAbsence, rankStops } from "./causes.js";
-import { createBadge, createCard, createElement, createPath, createTableCard } from "./dom.js";
+import { createBadge, createCard, createElement, createLink, createPath, createTableCard } from "./dom.js";
+import { formatUrl, parseLocation } from "./location.js";
 import { MapViewport } from "./map.js";
 
 /** @typedef {import("./map.js").RegionMap} RegionMap */
@@ -47,6 +48,19 @@ function createForwarding({ path, forwarding_address, forwarding_path, forwardin
   );
 }
 
+/** Links to the destinations within a prefix that is none itself. @param {Explanation} explanation */
+const createInnerDestinations = ({ router, inner_destinations, inner_destination_count }) =>
+  inner_destination_count > 0 &&
+  createElement(
+    "p.notice",
+    ["The prefix that you gave is no destination. Destinations within it (", inner_destination_count, "): "],
+    inner_destinations.map((destination) => [
+      createLink(formatUrl("#routes", { ...parseLocation().parameters, router, destination }), destination),
+      " ",
+    ]),
+    inner_destination_count > inner_destinations.length && "…",
+  );
+
 /** @type {(explanation: Explanation, map: RegionMap, status: Status, findEdit: RuleEditFinder) => Content} */
 export const createExplanation = (explanation, map, status, findEdit) => {
   const { prefix, router, path, origins, path_without_failures } = explanation;
@@ -72,6 +86,7 @@ export const createExplanation = (explanation, map, status, findEdit) => {
       failure ? createBadge("error", failure) : createBadge(missingParts ? "down" : explanation.status),
     ],
     absence && createElement("p.notice.bad", absence[1]),
+    createInnerDestinations(explanation),
     !stop && intactPath,
     causes.map(({ stop, label, isProbable }, index) =>
       createElement(

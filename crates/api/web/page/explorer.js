@@ -1,9 +1,9 @@
 // The route explorer: its form, and the lookup that the URL names.
 
-import { createInputError, fetchVersion, requestJson, requireBase } from "./api.js";
+import { createInputError, fetchMerge, requestJson, requireBase } from "./api.js";
 import { findRuleEdit } from "./causes.js";
 import { createCard, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
-import { getDraft, getNewestVersion, isEdited } from "./draft.js";
+import { encodeDraft, getDraft, getNewestVersion, isEdited } from "./draft.js";
 import { createExplanation } from "./explanation.js";
 import { hasWorkers } from "./incidents.js";
 import { formatUrl, parseLocation } from "./location.js";
@@ -114,8 +114,8 @@ function refreshLookup() {
  * Returns the merge to which the line numbers of an explanation refer, or nothing if the token may not merge.
  * @type {(edit: SourceEdit, newest: VersionSource) => Promise<SourceEdit | undefined>}
  */
-const fetchMergedEdit = ({ base, sources }, newest) =>
-  requestJson("merge", { policy: sources, base_version: base.version, target_version: newest.version }).then(
+const fetchMergedEdit = (edit, newest) =>
+  fetchMerge(edit, newest).then(
     ({ policy }) => ({ base: newest, sources: policy }),
     () => undefined,
   );
@@ -128,9 +128,10 @@ const fetchMergedEdit = ({ base, sources }, newest) =>
 const keepCausalEdits = async (findEdit, { stops }, query) => {
   const versions = new Set(stops.flatMap(({ source }) => (source && findEdit(source)?.previousVersion) ?? []));
   for (const version of [...versions]) {
-    const policy = (version === getNewestVersion().version ? getNewestVersion() : await fetchVersion(version))?.source;
+    const [record] = (await requestJson(formatUrl("versions", { max_version: version, limit: 1 }))).versions;
+    const policy_edit = { version, root: record.source.root, files: {} };
     // An old policy may not fit the inventory.
-    const before = await requestJson("explain", { query, policy }).catch(() => undefined);
+    const before = await requestJson("explain", { query, policy_edit }).catch(() => undefined);
     if (!before?.path.length) versions.delete(version);
   }
   return (rule) => [findEdit(rule)].find((edit) => edit && versions.has(edit.previousVersion));
@@ -159,10 +160,11 @@ async function showLookup(query) {
   // An unedited old version is explained as it is, because its merge is the newest version.
   const base_version = policy && isEdited() ? edit.base.version : undefined;
   const needsMerge = base_version !== undefined && base_version !== newest.version;
+  const policy_edit = policy && encodeDraft(policy);
   const fetchExplanation = async () => {
     if (!map.routerRegions.has(query.router)) throw createInputError(describeUnknownRouter(query.router));
     if (base_version) await requireBase(edit.base);
-    const explanation = await requestJson("explain", { query, policy, base_version });
+    const explanation = await requestJson("explain", { query, policy_edit, base_version });
     const explained = needsMerge ? await fetchMergedEdit(edit, newest) : edit;
     /** @type {RuleEditFinder} */
     const findEdit = (rule) => explained && findRuleEdit(rule, explained, records);

@@ -11,6 +11,11 @@ export const hasWorkers = ({ nodes }) => nodes.some((node) => node.role === "wor
 /** The banner names at most this many workers. */
 const MAX_NAMED_COUNT = 10;
 
+/** @param {string[]} names */
+const summarizeNames = (names) =>
+  names.slice(0, MAX_NAMED_COUNT).join(", ") +
+  (names.length > MAX_NAMED_COUNT ? ` and ${formatCount(names.length - MAX_NAMED_COUNT)} more` : "");
+
 /** @type {(fleet: Fleet) => (Incident | false | "" | null)[]} */
 const listFleetIncidents = (fleet) => {
   const faults = fleet.faulty_workers.slice(0, MAX_NAMED_COUNT).map(({ id, fault, is_host, successor }) => {
@@ -46,7 +51,7 @@ const listIncidents = (status, overloads) => {
     routers.length > 0 && [
       "error",
       `incomplete: ${formatCount(routers.length)} routers down`,
-      `${formatCount(routers.length)} routers are down, because these workers host no routes: ${workers.join(", ")}.`,
+      `${formatCount(routers.length)} routers are down, because these workers host no routes: ${summarizeNames(workers)}.`,
     ],
     links.length > 0 && [
       "error",
@@ -56,7 +61,7 @@ const listIncidents = (status, overloads) => {
     partitions.length > 0 && [
       "error",
       "split",
-      `The network is split: ${partitions.map((side) => side.join(", ")).join(" | ")}.`,
+      `The network is split: ${partitions.slice(0, MAX_NAMED_COUNT).map(summarizeNames).join(" | ")}${partitions.length > MAX_NAMED_COUNT ? " | …" : "."}`,
     ],
     ...(status.fleet ? listFleetIncidents(status.fleet) : []),
     busiest && [
@@ -79,7 +84,12 @@ const listIncidents = (status, overloads) => {
       "No majority of the controllers has confirmed this version, so a newer one may exist.",
     ],
   ];
-  for (const { id, error } of status.nodes) incidents.push(error && ["warning", `fault on ${id}`, `${id}: ${error}`]);
+  const faulty = status.nodes.filter((node) => node.error);
+  for (const { id, error } of faulty.slice(0, MAX_NAMED_COUNT))
+    incidents.push(["warning", `fault on ${id}`, `${id}: ${error}`]);
+  const omittedCount = formatCount(faulty.length - MAX_NAMED_COUNT);
+  if (faulty.length > MAX_NAMED_COUNT)
+    incidents.push(["warning", `${omittedCount} more faults`, `${omittedCount} more nodes report a fault; see Nodes.`]);
   return incidents.filter((incident) => Array.isArray(incident));
 };
 

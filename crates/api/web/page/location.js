@@ -1,6 +1,6 @@
 // The URL's fragment, `#VIEW?NAME=VALUE`, which selects what the page shows.
 
-const VIEWS = ["network", "policy", "routes", "history"];
+const VIEWS = ["network", "policy", "requests", "routes", "history"];
 
 /** @returns {{ view: string, parameters: Record<string, string | undefined> }} */
 export function parseLocation() {

@@ -1,5 +1,6 @@
 // Signs in, switches between the views, and polls the cluster's state.
 
+import { refreshActions } from "./actions.js";
 import { ApiError, POLL_TIMEOUT_MS, fetchVersion, getToken, isInHistory, requestJson, setToken } from "./api.js";
 import { saveControllers, showConnected, showDisconnected } from "./connection.js";
 import { getControl, getElement, retryFailedRequests, setContent } from "./dom.js";
@@ -8,6 +9,7 @@ import {
   getDraft,
   getNewestVersion,
   isEdited,
+  setApprovalRule,
   setGateInputs,
   setNewestVersion,
   startDraft,
@@ -23,6 +25,8 @@ import { initializeMerge } from "./merge.js";
 import { showStatus, showTotals } from "./overview.js";
 import { showConvergence } from "./plot.js";
 import { initializeRegions, showRegions } from "./region.js";
+import { refreshRequestPanels, setReviewer } from "./request.js";
+import { initializeRequests, refreshRequests, showRequestDetail } from "./requests.js";
 import { initializeReview } from "./review.js";
 import { showRefusals, showRollouts } from "./rollouts.js";
 import { closeDraft, initializeStorage, restoreDraft } from "./storage.js";
@@ -58,12 +62,14 @@ const fetchState = (path) => requestJson(path, undefined, AbortSignal.timeout(PO
  * @param {Identity} identity
  */
 async function refreshState(identity) {
-  /** @type {[Status, ConvergenceSample[], Refusal[]]} */
-  const [status, samples, refusals] = await Promise.all([
+  /** @type {[Status, ConvergenceSample[], Refusal[], { rule: ApprovalRule }]} */
+  const [status, samples, refusals, approval] = await Promise.all([
     fetchState("status"),
     fetchState("convergence"),
     fetchState("refusals"),
+    fetchState("approval"),
   ]);
+  setApprovalRule(approval.rule);
   saveControllers(status.nodes.filter((node) => node.role === "controller"));
   const versions = `${status.committed_version} ${status.deployed_version}`;
   const routesKey = JSON.stringify([versions, status.state_id, status.events, status.outage, hasWorkers(status)]);
@@ -79,7 +85,7 @@ async function refreshState(identity) {
     setGateInputs(status);
     const [graph, newest] = await Promise.all([
       fetchState("regions"),
-      status.committed_version !== getNewestVersion().version && fetchVersion(),
+      status.committed_version !== getNewestVersion().version && fetchVersion(undefined, getNewestVersion()),
     ]);
     if (newest) setNewestVersion(newest);
     const { base } = getDraft();
@@ -89,9 +95,10 @@ async function refreshState(identity) {
     showRegions(map, loads);
     if (versions !== shownVersions) setRecentVersions(await loadHistory(identity));
     setExploredNetwork(status, map, routesKey);
-    if (!shownVersions) showHistoryDetail();
+    if (!shownVersions) [showHistoryDetail, showRequestDetail].forEach((show) => show());
     [shownState, shownVersions] = [state, versions];
   }
+  await Promise.all([refreshRequests(), refreshRequestPanels(), refreshActions()]);
   showConnected();
   retryFailedRequests();
 }
@@ -101,6 +108,7 @@ async function startSession() {
   const identity = await fetchState("identity");
   await restoreDraft(identity);
   setContent(getElement("identity"), `${identity.name} (${identity.right})`);
+  setReviewer(identity);
   initializeReview(identity);
   initializeMerge(identity);
   showSession(true);
@@ -160,6 +168,7 @@ initializeEditor();
 initializeExplorer();
 initializeHistory();
 initializeRegions();
+initializeRequests();
 showView();
 if (getToken()) runSession();
 else showLogin(sessionStorage.getItem(END_REASON_KEY));

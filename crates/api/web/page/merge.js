@@ -1,6 +1,6 @@
 // The versions that were committed after the draft's base, and their merge into the draft.
 
-import { describeMissingRight, requestJson, requireBase } from "./api.js";
+import { describeMissingRight, fetchMerge, requireBase } from "./api.js";
 import { createButton, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
 import { addDraftListener, applyMerge, getDraft, getNewestVersion, isEdited, isLocked, undoMerge } from "./draft.js";
 import { focusEditor, openVersion } from "./editor.js";
@@ -65,9 +65,8 @@ async function showNewerVersions() {
 async function mergeDraft() {
   const [{ base, sources }, newest] = [getDraft(), getNewestVersion()];
   mergedSources = sources;
-  /** @type {{ policy: Sources, their_policy: Sources | null, conflicts: string[] } | undefined} */
   const merge = await requireBase(base)
-    .then(() => requestJson("merge", { policy: sources, base_version: base.version, target_version: newest.version }))
+    .then(() => fetchMerge({ base, sources }, newest))
     .catch((error) => void setContent(conflictOutput, createErrorNotice(error)));
   if (!merge || sources !== getDraft().sources || isLocked()) return;
   /** @param {Sources} policy */
@@ -75,9 +74,9 @@ async function mergeDraft() {
     applyMerge(newest, policy);
     focusEditor();
   };
-  const { policy, their_policy } = merge;
+  const { policy, theirPolicy } = merge;
   if (!merge.conflicts.length) return acceptMerge(policy);
-  if (!their_policy)
+  if (!theirPolicy)
     return void setContent(
       conflictOutput,
       createElement("pre.notice.bad", "The texts merge, but their effects conflict:\n\n", merge.conflicts.join("\n\n")),
@@ -102,7 +101,7 @@ async function mergeDraft() {
     createElement(
       "div.row",
       createButton("Keep mine at each conflict", () => acceptMerge(policy)),
-      createButton("Take theirs at each conflict", () => acceptMerge(their_policy)),
+      createButton("Take theirs at each conflict", () => acceptMerge(theirPolicy)),
     ),
   );
 }

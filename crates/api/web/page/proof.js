@@ -1,6 +1,8 @@
 // The diagnostics and the derivation tree of the draft, which follow each edit.
 
 import { requestJson } from "./api.js";
+import { encodeDraft } from "./draft.js";
+import { parseLocation } from "./location.js";
 import { createDiagnostic } from "./diagnostic.js";
 import {
   createBadge,
@@ -20,7 +22,8 @@ let checkTimer = 0;
 let pendingCheck = new AbortController();
 
 /**
- * Checks `sources` after a pause in typing, and cancels the previous check.
+ * Checks `sources` after a pause in typing, and cancels the previous check. Every version changes the draft of every open
+ * tab, so the check waits until the editor is shown.
  * @type {(sources: Sources, onSelect: (location: SourceLocation) => void) => void}
  */
 export const scheduleCheck = (sources, onSelect) => {
@@ -29,7 +32,9 @@ export const scheduleCheck = (sources, onSelect) => {
   const { signal } = (pendingCheck = new AbortController());
   document.querySelector("#proof h2 :is(.good, .bad)")?.replaceWith(createBadge("checking"));
   checkTimer = window.setTimeout(async () => {
-    const [notices, proof] = await requestJson("check", sources, signal).then(
+    if (parseLocation().view !== "policy")
+      return addEventListener("hashchange", () => scheduleCheck(sources, onSelect), { once: true, signal });
+    const [notices, proof] = await requestJson("check-edit", encodeDraft(sources), signal).then(
       (report) => createProof(report, onSelect),
       (error) => [createErrorNotice(error, () => signal.aborted || scheduleCheck(sources, onSelect))],
     );

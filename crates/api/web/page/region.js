@@ -48,13 +48,14 @@ export function initializeRegions() {
  */
 export function showRegions(newMap, { links, notice }) {
   setContent(getElement("load-state"), notice);
-  if (links !== loads) {
+  if (links !== loads || !links.length) {
     loadTable.showRows(
       links.map(({ router, neighbor, load_mbps, utilization }) => [
         `${router} → ${neighbor}`,
         formatRate(load_mbps),
         utilization,
       ]),
+      Boolean(notice),
     );
   }
   [map, loads] = [newMap, links];

@@ -4,6 +4,8 @@ import {
   createInputError,
   describeDiscardedBase,
   describeMissingRight,
+  fetchMerge,
+  fetchVersion,
   requestWithIdleTimeout,
   requireBase,
 } from "./api.js";
@@ -12,20 +14,29 @@ import {
   addDraftListener,
   describeMissingEdit,
   describeOutdatedSubmission,
+  getApprovalRule,
   getDraft,
   getNewestVersion,
   isEdited,
   isLocked,
+  listAttachedAssertions,
   updateDraft,
 } from "./draft.js";
 import { OverrideControls, confirmChange, formatOverrides } from "./overrides.js";
+import { createRequestPanel } from "./request.js";
+import { encodePolicyEdit } from "./sources.js";
 import { resolveRollout, showSubmission, submitChange } from "./submission.js";
 import { MERGE_ADVICE } from "./verdict.js";
+
+const APPROVAL_NOTICE =
+  "This change needs a second author. Verify makes a change request, which a colleague can approve.";
 
 const overrideControls = new OverrideControls(getElement("overrides"));
 let missingDeployRight = "";
 /** The submission on the page, or the notice that replaces it. @type {Submission | string} */
 let shownOutput = "";
+/** The verdict whose change request is on the page. @type {Verdict | undefined} */
+let shownRequest;
 /** Ends the request in progress when a change of the draft discards its submission. */
 let pendingRequest = new AbortController();
 
@@ -36,13 +47,14 @@ export function initializeReview(identity) {
   setContent(getElement("editor-rights"), `${missingVerifyRight} ${missingDeployRight}`.trim());
   overrideControls.disableAllowance("assertion", describeMissingRight(identity, "admin", "This override"));
   getElement("message").oninput = () => updateDraft({ message: getControl("message").value });
+  getElement("attached").oninput = () => updateDraft({ assertions: getControl("attached").value });
   getElement("overrides").oninput = () => updateDraft({ overrides: overrideControls.readOverrides() });
   Object.assign(getElement("verify"), { disabled: Boolean(missingVerifyRight), title: missingVerifyRight });
   getElement("verify").onclick = () => {
     if (!isEdited() && getDraft().base.version !== getNewestVersion().version)
       return updateDraft({ submission: { error: createInputError(describeMissingEdit()) } });
     const kind = getControl("failure-kind").value;
-    submitDraft(kind ? { sweep: { kinds: [kind], compare: true } } : {});
+    submitDraft({ message: getDraft().message, ...(kind && { sweep: { kinds: [kind], compare: true } }) });
   };
   getElement("roll-out").onclick = () => {
     const { message, overrides, requestId = crypto.randomUUID() } = getDraft();
@@ -62,7 +74,7 @@ export function initializeReview(identity) {
 const submitDraft = (fields) => {
   const requestId = fields.request_id;
   const draft = getDraft();
-  const { overrides } = draft;
+  const [{ overrides }, attached_assertions] = [draft, listAttachedAssertions()];
   const { signal } = (pendingRequest = new AbortController());
   /** @type {Submission} */
   const inputs = { overrides, rollout: requestId ? { ...overrides, ...fields } : undefined };
@@ -75,7 +87,8 @@ const submitDraft = (fields) => {
     });
   const createBody = async () => {
     await requireBase(draft.base);
-    return { ...(await preparePolicy(draft, fields.expect_version)), ...overrides, ...fields };
+    const edit = await preparePolicy(draft, fields.expect_version);
+    return { ...edit, requires_change: true, attached_assertions, ...overrides, ...fields };
   };
   if (requestId && draft.submission.mayComplete) resolveRollout(requestId, onUpdate, signal);
   else submitChange(requestId, createBody, onUpdate, signal);
@@ -88,8 +101,9 @@ const submitDraft = (fields) => {
 const preparePolicy = async ({ base, sources }, expectedVersion) => {
   // "Keep mine" keeps an edited file that the base lacks. The server refuses only unused edits of the base's files.
   const addedNames = Object.keys(sources.files).filter((name) => !(name in base.source.files));
-  /** @type {string[]} */
-  const unusedNames = addedNames.length ? (await requestWithIdleTimeout("check", sources)).unused_files : [];
+  /** @type {SourceReport | false} */
+  const report = addedNames.length > 0 && (await requestWithIdleTimeout("check-edit", encodePolicyEdit(base, sources)));
+  const unusedNames = report ? report.unused_files : [];
   const policy = { ...sources, files: { ...sources.files } };
   for (const name of addedNames.filter((name) => unusedNames.includes(name))) {
     if (policy.files[name].trim()) {
@@ -100,27 +114,44 @@ const preparePolicy = async ({ base, sources }, expectedVersion) => {
     }
     delete policy.files[name];
   }
-  const edit = { policy, base_version: base.version };
-  if (expectedVersion === undefined || expectedVersion === base.version) return edit;
-  const merge = await requestWithIdleTimeout("merge", { ...edit, target_version: expectedVersion });
+  if (expectedVersion === undefined || expectedVersion === base.version)
+    return { policy_edit: encodePolicyEdit(base, policy), base_version: base.version };
+  const newest = getNewestVersion();
+  const target = newest.version === expectedVersion ? newest : await fetchVersion(expectedVersion, newest);
+  if (!target) throw createInputError(`Version ${expectedVersion} is not in the history.`);
+  const merge = await fetchMerge({ base, sources: policy }, target);
   if (merge.conflicts.length) {
     throw createInputError(
       `The draft conflicts with version ${expectedVersion}:\n${merge.conflicts.join("\n")}\n${MERGE_ADVICE}`,
     );
   }
-  return { policy: merge.policy, base_version: expectedVersion };
+  const policy_edit = encodePolicyEdit(target, merge.policy);
+  if (!Object.keys(policy_edit.files).length)
+    throw createInputError(`Version ${expectedVersion} already has this edit, so it changes nothing.`);
+  return { policy_edit, base_version: expectedVersion };
 };
 
 function showReview() {
-  const { base, message, overrides, submission } = getDraft();
+  const { base, message, assertions, overrides, submission } = getDraft();
   if (!submission.progress && !submission.mayComplete) pendingRequest.abort();
   setContent(getElement("draft-state"), `Based on version ${base.version}`, isEdited() && ", edited");
   Object.assign(getElement("discarded-base"), { hidden: !base.isDiscarded, textContent: describeDiscardedBase(base) });
   getControl("message").value = message;
+  getControl("attached").value = assertions;
   overrideControls.showOverrides(overrides);
   getControl("editor-actions").disabled = isLocked() || Boolean(submission.progress);
-  const disabledReason = missingDeployRight || (isEdited() ? "" : "The draft has no edits.");
+  const needsApproval =
+    getApprovalRule() === "all" || (getApprovalRule() === "overrides" && formatOverrides(overrides));
+  const approvalNotice = needsApproval ? APPROVAL_NOTICE : "";
+  setContent(getElement("editor-approval"), approvalNotice);
+  const disabledReason = missingDeployRight || approvalNotice || (isEdited() ? "" : "The draft has no edits.");
   Object.assign(getElement("roll-out"), { disabled: Boolean(disabledReason), title: disabledReason });
+
+  // Another version outdates the verdict, but not its change request.
+  const request =
+    submission.verdict?.state === "passed" && submission.verdict.edit_hash ? submission.verdict : undefined;
+  if (request !== shownRequest) setContent(getElement("editor-request"), request && createRequestPanel(request));
+  shownRequest = request;
 
   const output = describeOutdatedSubmission() ?? submission;
   if (output === shownOutput) return;

@@ -18,7 +18,7 @@ import {
  * A file is null if it equals that of the base. `rollout` is that of a submission whose outcome is outstanding.
  * `hash` is that of the base. Release 0.5.0 stored none.
  * @typedef {{ version: number, hash?: string, root: string, files: [string, string | null][] }} StoredEdit
- * @typedef {StoredEdit & { message: string, rollout?: RequestFields, mayComplete?: boolean, requestId?: string, beforeMerge?: StoredEdit }} StoredDraft
+ * @typedef {StoredEdit & { message: string, assertions?: string, rollout?: RequestFields, mayComplete?: boolean, requestId?: string, beforeMerge?: StoredEdit }} StoredDraft
  */
 
 /** Is stored instead of a draft that exceeds the quota. */
@@ -58,7 +58,7 @@ const encodeEdit = ({ base, sources }) => ({
 /** @type {(stored: StoredEdit, newest: VersionSource) => Promise<SourceEdit>} */
 const decodeEdit = async (stored, newest) => {
   const { version, hash, root } = stored;
-  const record = version === newest.version ? newest : await fetchVersion(version);
+  const record = version === newest.version ? newest : await fetchVersion(version, newest);
   const base = record && (hash ?? record.source_hash) === record.source_hash ? record : undefined;
   const getBaseText = (/** @type {string} */ name) => (base ?? newest).source.files[name] ?? "";
   const sources = {
@@ -89,8 +89,8 @@ export async function restoreDraft(identity) {
   setNewestVersion(newest);
   if (!stored || !edit) return startDraft(newest);
   startDraft(edit.base, edit.sources, stored.message);
-  const { rollout, mayComplete, requestId } = stored;
-  updateDraft({ submission: { rollout, mayComplete }, beforeMerge, requestId });
+  const { rollout, mayComplete, requestId, assertions = "" } = stored;
+  updateDraft({ submission: { rollout, mayComplete }, beforeMerge, requestId, assertions });
   if (edit.base.isDiscarded) discardBase(edit.base);
 }
 
@@ -110,7 +110,7 @@ export function closeDraft() {
 function saveDraft() {
   if (!storageKey) return true;
   const draft = getDraft();
-  const { base, message, submission, beforeMerge, requestId } = draft;
+  const { base, message, assertions, submission, beforeMerge, requestId } = draft;
   getElement("storage-warning").hidden = true;
   getElement("lost-draft").hidden ||= isEdited();
   sessionStorage.removeItem(storageKey);
@@ -119,6 +119,7 @@ function saveDraft() {
   const stored = {
     ...encodeEdit(draft),
     message,
+    assertions,
     requestId,
     rollout: isLocked() ? submission.rollout : undefined,
     mayComplete: submission.mayComplete,

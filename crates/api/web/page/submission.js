@@ -42,7 +42,7 @@ export const resolveRollout = async (requestId, onUpdate, signal, error) => {
   onUpdate(outcome ?? { error: createInputError(`The cluster has no record of the rollout.${cause}`) });
 };
 
-/** @type {(submission: Submission, output: HTMLElement, controls: import("./overrides.js").OverrideControls) => void} */
+/** @type {(submission: Submission, output: HTMLElement, controls?: import("./overrides.js").OverrideControls) => void} */
 export const showSubmission = ({ progress, verdict, error, mayComplete, rollout }, output, controls) => {
   const wasInProgress = Boolean(output.querySelector("progress"));
   setContent(

@@ -13,6 +13,7 @@ const extractText = (content) =>
 export class FilteredTable {
   /** @type {Content[][]} */
   #rows = [];
+  #isPending = false;
   #rowLimit = INITIAL_ROW_LIMIT;
   #heading = createElement("h2.grow");
   #filter = Object.assign(document.createElement("input"), { type: "search", placeholder: "Filter", size: 12 });
@@ -30,16 +31,18 @@ export class FilteredTable {
     this.headers = headers;
     this.area = createScrollArea(title);
     this.#filter.ariaLabel = `Filter ${title.toLowerCase()}`;
-    this.#filter.oninput = () => this.showRows(this.#rows);
+    this.#filter.oninput = () => this.showRows(this.#rows, this.#isPending);
     setContent(card, createElement("div.row", this.#heading, this.#filter), this.area).hidden = true;
   }
 
   /**
    * Hides the card if there are no rows. A row may be text, which `decorateRow` turns into elements only if it is shown.
    * @param {Content[][]} rows
+   * @param {boolean} isPending Whether rows will follow. A card that is shown then stays, with its height and its filter.
    */
-  showRows(rows) {
-    this.#rows = rows;
+  showRows(rows, isPending = false) {
+    this.area.style.minHeight = isPending ? `${this.area.offsetHeight}px` : "";
+    [this.#rows, this.#isPending] = [rows, isPending];
     const query = this.#filter.value.trim().toLowerCase();
     const matches = query ? rows.filter((row) => extractText(row).toLowerCase().includes(query)) : rows;
     const showAllRows = () => {
@@ -47,8 +50,9 @@ export class FilteredTable {
       this.showRows(rows);
       this.area.focus();
     };
-    this.card.hidden = !rows.length;
-    setContent(this.#heading, `${this.title} (`, query && [matches.length, " of "], rows.length, ")");
+    this.card.hidden = !rows.length && (this.card.hidden || !isPending);
+    const count = isPending ? "updating" : [query && [matches.length, " of "], rows.length];
+    setContent(this.#heading, `${this.title} (`, count, ")");
     setContent(
       this.area,
       createTable(this.headers, matches.slice(0, this.#rowLimit).map(this.decorateRow)),

@@ -38,11 +38,15 @@ export const MERGE_ADVICE = 'Select "Merge into the draft" to resolve the confli
 export const replacePullAdvice = (reason, advice = "") =>
   reason
     .replace(/Run `pull --out DIR` and repeat the edit on version \d+\./, advice)
-    .replace("; `pull` writes the merged files", "");
+    .replace("; `pull` writes the merged files", "")
+    .replace(/Run `pull --verdict \w+ --out DIR`/, "Open the request in the editor");
 
-/** With `controls`, each refused finding has a button that enters its override. @type {(verdict: Verdict, controls?: OverrideControls) => Content} */
-export const createVerdict = (verdict, controls) => [
-  createSummary(verdict, controls),
+/**
+ * With `controls`, each refused finding has a button that enters its override. `deployedVersion` is that of its change request.
+ * @type {(verdict: Verdict, controls?: OverrideControls, deployedVersion?: number | null) => Content}
+ */
+export const createVerdict = (verdict, controls, deployedVersion) => [
+  createSummary(verdict, controls, deployedVersion),
   verdict.warnings.map((warning) => createElement("p.notice.warning", warning)),
   verdict.source_diff && createSourceDiff(verdict.source_diff),
   verdict.inventory_diff && createInventoryDiff(verdict.inventory_diff),
@@ -86,13 +90,16 @@ export function refreshAges() {
 /**
  * @param {Verdict} verdict
  * @param {OverrideControls} [controls]
+ * @param {number | null} [deployedVersion]
  */
-function createSummary(verdict, controls) {
-  const outdatedReason = describeOutdatedVerdict(verdict);
+function createSummary(verdict, controls, deployedVersion) {
+  const outdatedReason = !deployedVersion && describeOutdatedVerdict(verdict);
+  const lossCause = verdict.diff?.causes.find(({ kind }) => kind === "lost");
   const [phase] = verdict.phases;
   const overrides = formatOverrides(verdict.overrides);
   const title = [
     createBadge(outdatedReason ? "warning" : verdict.state, outdatedReason ? "passed, outdated" : verdict.state),
+    deployedVersion && [" ", createBadge("deployed", `since deployed as version ${deployedVersion}`)],
     ` ${verdict.policy_name}`,
     verdict.version && ` as version ${verdict.version}`,
   ];
@@ -118,6 +125,8 @@ function createSummary(verdict, controls) {
       createElement("p", createElement("strong", reversal.replace(/^(?=version )/, "It undoes "))),
     ),
     verdict.reason && createDiagnostic(replacePullAdvice(verdict.reason, controls && MERGE_ADVICE)),
+    lossCause && createElement("p", "Main cause of the losses: ", createElement("code", lossCause.description)),
+    createAuthorization(verdict),
     verdict.findings.map((finding) => createFinding(finding, controls)),
     verdict.sweep && createElement("p", createElement("strong", describeFailures(verdict.sweep))),
     verdict.diff?.latency && createElement("p", `${describeLatency(verdict.diff.latency)}.`),
@@ -136,6 +145,21 @@ function createSummary(verdict, controls) {
       ),
     verdict.request_id && createLink(formatUrl("#history", { verdict: verdict.request_id }), "Link to this verdict"),
   );
+}
+
+/** @param {Verdict} verdict */
+function createAuthorization({ authorization, attached_assertions = [], detached_versions = [] }) {
+  const { is_emergency, change_request: id, approvers = [], deployer } = authorization ?? {};
+  const lines = [
+    is_emergency && createElement("strong", "Emergency rollback, without approval."),
+    id && [
+      createLink(formatUrl("#requests", { id }), "Change request"),
+      ` approved by ${approvers.join(", ") || "nobody"}, submitted by ${deployer}.`,
+    ],
+    ...attached_assertions.map((text) => ["Until it is undone: ", createElement("code", text)]),
+    ...detached_versions.map((version) => `It ends the assertions that are attached to version ${version}.`),
+  ];
+  return lines.map((line) => line && createElement("p", line));
 }
 
 /** @param {RouteExample | null} example */

@@ -15,35 +15,49 @@ import {
 import { addDraftListener, describeOutdatedVerdict } from "./draft.js";
 import { formatUrl, parseLocation } from "./location.js";
 import { formatOverrides } from "./overrides.js";
+import { createRequestPanel } from "./request.js";
 import { createVerdict } from "./verdict.js";
 
 const MAX_LISTED_COUNT = 20;
 
-/** The last verdict that a link named, and why it is shown as outdated. @type {{ verdict?: Verdict, outdatedReason?: string }} */
-let linked = {};
+/** The last verdict that a link named. `version` is the one that has deployed its change request. @type {{ verdict: Verdict, element: HTMLElement, version?: number | null, shownState?: string } | undefined} */
+let linked;
 
-/** Shows the linked verdict again whenever it becomes outdated. */
-export const watchLinkedVerdict = () =>
-  addDraftListener(() => {
-    const { verdict, outdatedReason } = linked;
-    if (!verdict || verdict.request_id !== parseLocation().parameters.verdict) return;
-    if (outdatedReason !== describeOutdatedVerdict(verdict))
-      setContent(getElement("history-detail"), createLinkedVerdict(verdict));
-  });
+/** Shows the linked verdict again whenever it becomes outdated, or is deployed. */
+function updateLinkedVerdict() {
+  if (!linked) return;
+  const { verdict, element, version } = linked;
+  const state = String(version ?? describeOutdatedVerdict(verdict));
+  if (state !== linked.shownState) setContent(element, createVerdict(verdict, undefined, version));
+  linked.shownState = state;
+}
 
-/** @param {Verdict} verdict */
-function createLinkedVerdict(verdict) {
-  linked = { verdict, outdatedReason: describeOutdatedVerdict(verdict) };
-  return createVerdict(verdict);
+export const watchLinkedVerdict = () => addDraftListener(updateLinkedVerdict);
+
+/** Returns a stored verdict, below its change request if it has one. @param {string} requestId */
+export async function fetchLinkedVerdict(requestId) {
+  /** @type {Verdict} */
+  const verdict = await requestJson(formatUrl("verdict", { request_id: requestId }));
+  const current = (linked = { verdict, element: createElement("div.stack") });
+  updateLinkedVerdict();
+  const onChange = (/** @type {ChangeRequest} */ { version }) => {
+    Object.assign(current, { version });
+    updateLinkedVerdict();
+  };
+  return [verdict.edit_hash && createRequestPanel(verdict, onChange), current.element];
 }
 
 /** @param {number} version */
 export const createVersionLink = (version) => createLink(formatUrl("#history", { version }), `v${version}`);
 
-/** Returns a version's message, with badges for a rollback, an inventory change, a merge and overrides. @param {VersionRecord} record */
+/** Returns a version's message, with badges for how it was made. @param {VersionRecord} record */
 export function createVersionNotes({ message, verdict }) {
   const overrides = formatOverrides(verdict.overrides);
+  const { is_emergency, approvers = [] } = verdict.authorization ?? {};
   const badges = [
+    is_emergency && createBadge("error", "emergency"),
+    approvers.length > 0 && createBadge("passed", `approved by ${approvers.join(", ")}`),
+    verdict.attached_assertions && createBadge("", "with assertions"),
     verdict.rollback_version && createBadge("changed", `rollback to v${verdict.rollback_version}`),
     listChangedTables(verdict.inventory_diff).length > 0 && createBadge("changed", "inventory"),
     verdict.merge_base_version && createBadge("", `merged from v${verdict.merge_base_version}`),
@@ -99,7 +113,7 @@ function parseVersion(text = "") {
 
 /** @param {Record<string, string | undefined>} parameters */
 async function fetchDetail({ verdict, version, base }) {
-  if (verdict) return createLinkedVerdict(await requestJson(formatUrl("verdict", { request_id: verdict })));
+  if (verdict) return fetchLinkedVerdict(verdict);
   if (base) {
     const comparison = await fetchComparison(parseVersion(base), parseVersion(version));
     return createCard(`From version ${base} to version ${version}`, createElement("div.stack", comparison));

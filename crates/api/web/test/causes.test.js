@@ -56,6 +56,7 @@ test("loads are shown only for the state that they were computed in", async () =
   const route = await request;
   await waitForText("#events td", "link-down");
   await waitForText("#load-state", "Updating");
+  await waitForText("#loads h2", "Busiest links (updating)");
   const outdatedCount = await page
     .locator("#loads td, #summary .good")
     .filter({ hasText: /%|converged/ })

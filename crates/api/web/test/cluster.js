@@ -34,15 +34,22 @@ export class Cluster {
     await this.runCommand("cluster", "up", "--data-dir=cluster", ...options);
   }
 
-  /** Starts two workers for the files in the directory, on an address of this machine that requires HTTPS. */
-  async startEncrypted() {
+  /**
+   * Starts two workers for the files in the directory, on an address of this machine that requires HTTPS.
+   * @param {Map<string, { address: string, pid: number }>} namespaces The network namespace of each node that has one.
+   */
+  async startEncrypted(namespaces = new Map()) {
+    const ids = ["controller-1", "controller-2", "controller-3", "worker-1", "worker-2"];
     const addresses = Object.values(networkInterfaces()).flat();
     const host = addresses.find((address) => address?.family === "IPv4" && !address.internal)?.address ?? "localhost";
-    const hosts = [`--controllers=${host},${host},${host}`, `--workers=${host},${host}`];
+    const getHost = (/** @type {string} */ id) => namespaces.get(id)?.address ?? host;
+    const hosts = [`--controllers=${ids.slice(0, 3).map(getHost)}`, `--workers=${ids.slice(3).map(getHost)}`];
     await this.runCommand("cluster", "init", "--data-dir=cluster", `--port=${randomInt(10_000, 30_000)}`, ...hosts);
-    for (const id of ["controller-1", "controller-2", "controller-3", "worker-1", "worker-2"]) {
+    for (const id of ids) {
       const parameters = ["node", "--config=cluster/cluster.toml", `--id=${id}`, `--data-dir=${id}`];
-      this.#processes.set(id, spawn(BINARY, parameters, { cwd: this.directory, stdio: "ignore" }));
+      const pid = namespaces.get(id)?.pid;
+      const [program, ...rest] = [...(pid ? ["nsenter", `--target=${pid}`, "--net"] : []), BINARY, ...parameters];
+      this.#processes.set(id, spawn(program, rest, { cwd: this.directory, stdio: "ignore" }));
     }
     await this.runCommand("rollout", "policy.mr", "--network=.");
   }
@@ -66,7 +73,8 @@ export class Cluster {
    * @param {string[]} parameters
    */
   async runCommand(...parameters) {
-    const options = { cwd: this.directory, env: { ...process.env, METAROUTE_CLUSTER: "cluster/cluster.toml" } };
+    const env = { ...process.env, METAROUTE_CLUSTER: "cluster/cluster.toml" };
+    const options = { cwd: this.directory, env, maxBuffer: Infinity };
     return JSON.parse((await promisify(execFile)(BINARY, [...parameters, "--json"], options)).stdout);
   }
 

@@ -11,6 +11,7 @@ pub use change_index::ChangeIndex;
 pub(crate) use change_index::LastChanges;
 pub(crate) use kept_edit::KeptEdit;
 use metaroute_api::{ApiError, ApiResult};
+use metaroute_policy::Sources;
 use metaroute_protocol::{Blob, Bytes, SharedValue, VersionRecord};
 use quick_cache::sync::Cache;
 pub use records::StoredVersion;
@@ -76,9 +77,16 @@ impl HistoryReader<'_> {
         id.map(|id| self.read_content(id)).transpose()
     }
 
-    /// Adds the source to `record`.
-    pub(crate) fn complete_record(&self, record: StoredVersion) -> ApiResult<VersionRecord> {
-        let source = decode_blob(&self.read_policy(&record)?)?;
+    /// Adds the source to `record`, or unless `has_files` only the name of its root.
+    pub(crate) fn complete_record(&self, record: StoredVersion, has_files: bool) -> ApiResult<VersionRecord> {
+        let root = if has_files { None } else { self.read_edit(record.version)?.and_then(|edit| edit.root) };
+        let source = match root {
+            Some(root) => Sources::new(root, Default::default()),
+            None => match decode_blob::<Sources>(&self.read_policy(&record)?)? {
+                source if has_files => source,
+                source => Sources::new(source.root, Default::default()),
+            },
+        };
         let StoredVersion { version, author, message, time, source_hash, verdict, .. } = record;
         Ok(VersionRecord { version, author, message, time, source_hash, source, verdict })
     }

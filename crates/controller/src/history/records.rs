@@ -87,6 +87,8 @@ impl fmt::Display for PartKind {
 pub(crate) struct EditRecord {
     pub(crate) author: String,
     pub(crate) previous_version: u64,
+    /// The name of the policy's root file. Database formats 1 to 9 lack it.
+    pub(crate) root: Option<String>,
     pub(crate) policy: PartEdit,
     pub(crate) inventory: PartEdit,
 }

@@ -46,6 +46,7 @@ impl Controller {
     pub(super) fn read_history(
         self: &Arc<Self>,
         HistoryQuery { limit, max_version }: HistoryQuery,
+        has_files: bool,
     ) -> ApiResult<History> {
         let history = HistoryReader { environment: self, state: &self.get_state() };
         let keys = format_version_key(0)..=format_version_key(max_version.unwrap_or(u64::MAX));
@@ -56,7 +57,7 @@ impl Controller {
             && let Some(bytes) = records.next().transpose().map_err(|error| self.convert_read_error(error))?
         {
             poll_cancellation();
-            let record = history.complete_record(decode_json(&bytes)?)?;
+            let record = history.complete_record(decode_json(&bytes)?, has_files)?;
             byte_count += measure_json(&bytes)?.max(record.source.files.values().map(|text| text.len()).sum());
             versions.push(record);
         }

@@ -2,6 +2,7 @@
 
 use super::Controller;
 use crate::state::{Change, Command, decode_json, encode_json};
+use itertools::Itertools;
 use metaroute_api::ApiResult;
 use metaroute_protocol::{Refusal, VerdictState};
 
@@ -29,8 +30,9 @@ pub(super) fn index_refusals(command: &mut Command) {
             && let Ok(mut refusal) = decode_json::<Refusal>(verdict)
             && matches!(refusal.state, VerdictState::Refused | VerdictState::Rejected)
         {
-            // The further lines of a rejection are a source excerpt.
-            refusal.reason = summarize_text(&refusal.reason, refusal.state != VerdictState::Rejected);
+            // A source excerpt starts with an empty gutter, and cannot be read on one line.
+            let lines = refusal.reason.lines().take_while(|line| line.trim() != "|").join("\n");
+            refusal.reason = summarize_text(&lines, refusal.state != VerdictState::Rejected);
             refusal.message = summarize_text(&refusal.message, false);
             let key = format_refusal_key(command.revision, index);
             command.changes.push(Change::ArchiveRecord { key, value: encode_json(&refusal) });

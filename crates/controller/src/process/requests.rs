@@ -6,8 +6,8 @@ use metaroute_api::{ApiError, ApiResult, Caller, ErrorKind};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
 use metaroute_protocol::{
-    Authorization, Base, Blob, Bytes, ChangeRequest, RequestFiles, RequestKind, RequestState, RolloutRequest,
-    Timestamp, Verdict, VerdictState, encode_value,
+    Authorization, Base, Blob, Bytes, ChangeRequest, PolicyEdit, RequestKind, RequestState, RolloutRequest, Timestamp,
+    Verdict, VerdictState, encode_value,
 };
 
 use super::{Controller, snapshot::Snapshot};
@@ -103,15 +103,11 @@ impl Controller {
     }
 
     /// It blocks on the disk.
-    pub(super) fn read_request_files(self: &Arc<Self>, id: &str) -> ApiResult<RequestFiles> {
+    pub(super) fn read_request_files(self: &Arc<Self>, id: &str) -> ApiResult<PolicyEdit> {
         let RequestedEdit { verdict: Verdict { base_version, .. }, policy, .. } = self.read_requested_edit(id)?;
         let history = HistoryReader { environment: self, state: &self.get_state() };
         let old: Sources = decode_blob(&Sources::require_blob(history, base_version)?)?;
-        let new = policy.as_ref().unwrap_or(&old);
-        let names =
-            old.files.keys().chain(new.files.keys()).filter(|name| old.files.get(*name) != new.files.get(*name));
-        let files = names.map(|name| (name.clone(), new.files.get(name).map(ToString::to_string))).collect();
-        Ok(RequestFiles { base_version, root: new.root.clone(), files })
+        Ok(PolicyEdit::compute(base_version, &old, policy.as_ref().unwrap_or(&old)))
     }
 
     /// Completes `request` with change request `id`, and returns its author. The leader checks the approvals. It blocks on

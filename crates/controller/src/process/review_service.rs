@@ -2,12 +2,13 @@
 
 use itertools::Itertools;
 use metaroute_api::*;
+use metaroute_policy::Sources;
 use strum::VariantArray;
 
 use super::{Controller, service::Service};
-use crate::history::HistoryReader;
+use crate::history::{HistoryReader, decode_blob};
 use crate::leader::AdminAction;
-use crate::state::{decode_json, format_action_record_key};
+use crate::state::{decode_json, format_action_record_key, format_version_key};
 
 const MAX_ACTION_COUNT: usize = 1_000;
 
@@ -35,10 +36,31 @@ impl ReviewPlane for Service {
         .await
     }
 
-    async fn get_request_files(&self, id: String) -> ApiResult<RequestFiles> {
+    async fn get_request_files(&self, id: String) -> ApiResult<PolicyEdit> {
         self.0.consensus.confirm_leadership().await?;
         let controller = self.0.clone();
         run_computation(move || controller.read_request_files(&id)).await
+    }
+
+    async fn get_approval_rule(&self) -> ApiResult<ApprovalRule> {
+        Ok(self.read_state().await?.review.approval_rule)
+    }
+
+    async fn get_version_policy(&self, version: u64) -> ApiResult<Sources> {
+        let (state, controller) = (self.read_state().await?, self.0.clone());
+        run_computation(move || {
+            let history = HistoryReader { environment: &controller, state: &state };
+            let record = history.read_json(&format_version_key(version))?;
+            let record = record.ok_or_else(|| ApiError::bad_input(format!("version {version} does not exist")))?;
+            decode_blob(&history.read_policy(&record)?)
+        })
+        .await
+    }
+
+    async fn list_versions(&self, query: HistoryQuery) -> ApiResult<History> {
+        self.0.consensus.confirm_leadership().await?;
+        let controller = self.0.clone();
+        run_computation(move || controller.read_history(query, false)).await
     }
 
     async fn review_request(&self, caller: Caller, id: String, action: ReviewAction) -> ApiResult<RequestStatus> {

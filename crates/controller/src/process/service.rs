@@ -271,7 +271,7 @@ impl ControlPlane for Service {
     async fn get_history(&self, query: HistoryQuery) -> ApiResult<History> {
         self.0.consensus.confirm_leadership().await?;
         let controller = self.0.clone();
-        run_computation(move || controller.read_history(query)).await
+        run_computation(move || controller.read_history(query, true)).await
     }
 
     async fn get_assertions(&self) -> ApiResult<AssertionsFile> {

@@ -54,9 +54,11 @@ impl Controller {
         let PlannedVerdict { step, merge_check, edit, _pin } = planned?;
         // The edit is encoded while the workers run.
         let edit = tokio::task::spawn_blocking(|| edit?.encode());
-        let verdict = self.finish_verdict(caller, step, merge_check, timings).await?;
+        let mut verdict = self.finish_verdict(caller, step, merge_check, timings).await?;
+        let (start, edit) = (Instant::now(), edit.await.map_err(ApiError::internal)?);
+        verdict.timings.add_stages("leader: wait for the encoded edit", start, &Timings::default());
         let has_dry_run = !verdict.report.phases.is_empty();
-        Ok((verdict, edit.await.map_err(ApiError::internal)?.filter(|_| has_dry_run)))
+        Ok((verdict, edit.filter(|_| has_dry_run)))
     }
 
     /// `timings` has the stages so far.

@@ -127,6 +127,7 @@ impl Edit {
         let record = EditRecord {
             author: self.author.clone(),
             previous_version: newest,
+            root: Some(merged_policy.load_value()?.root.clone()),
             policy: std::mem::take(&mut policy.edit),
             inventory: std::mem::take(&mut inventory.edit),
         };

@@ -1,6 +1,6 @@
 //! Verdicts, rollouts, events and membership changes.
 
-use super::{Timeout, generate_request_id};
+use super::{PolicyEdit, Timeout, generate_request_id};
 use metaroute_analysis::PhaseReport;
 pub use metaroute_analysis::{Allowance, Authorization, Overrides, Verdict, VerdictState};
 use metaroute_network::{Event, EventScript, NetworkFiles, list_content_lines};
@@ -168,6 +168,9 @@ pub struct VerifyRequest {
     /// A short form of `policy`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub policy_patch: Option<PolicyPatch>,
+    /// Another short form of `policy`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_edit: Option<PolicyEdit>,
     /// The inventory to judge instead of the newest.
     #[schema(value_type = Option<InventoryTexts>)]
     pub network: Option<NetworkFiles<SourceText>>,
@@ -212,6 +215,9 @@ pub struct RolloutRequest {
     /// A short form of `policy`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub policy_patch: Option<PolicyPatch>,
+    /// Another short form of `policy`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_edit: Option<PolicyEdit>,
     /// Deploys the source of this earlier version.
     pub rollback_version: Option<u64>,
     /// Also restores the inventory of `rollback_version`.

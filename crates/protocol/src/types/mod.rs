@@ -2,13 +2,14 @@
 
 mod changes;
 mod history;
+mod policy_edit;
 mod queries;
 mod requests;
 mod status;
 mod tokens;
 
 pub use jiff::Timestamp;
-pub use {changes::*, history::*, queries::*, requests::*, status::*, tokens::*};
+pub use {changes::*, history::*, policy_edit::*, queries::*, requests::*, status::*, tokens::*};
 
 use serde::{Deserialize, Serialize};
 use std::time::Duration;

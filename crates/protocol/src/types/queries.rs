@@ -1,6 +1,6 @@
 //! Reads of the running network, and analyses of the intended one.
 
-use super::{Base, Outage, PolicyPatch, Timeout};
+use super::{Base, Outage, PolicyEdit, PolicyPatch, Timeout};
 use metaroute_analysis::{AssertionResult, DiffFilter, ExplainQuery, PhaseReport, SweepQuery};
 use metaroute_policy::Sources;
 use metaroute_transport::NodeId;
@@ -74,6 +74,9 @@ pub struct ExplainRequest {
     /// A short form of `policy`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub policy_patch: Option<PolicyPatch>,
+    /// Another short form of `policy`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub policy_edit: Option<PolicyEdit>,
     #[serde(flatten)]
     pub base: Base,
     pub query: ExplainQuery,

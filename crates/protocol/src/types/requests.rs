@@ -1,7 +1,6 @@
 //! Change requests and their approval.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use strum::{Display, EnumString};
 use utoipa::{IntoParams, ToSchema};
 
@@ -131,13 +130,4 @@ pub struct ReviewAction {
 pub enum ReviewDecision {
     Approve,
     Close,
-}
-
-/// The files in which the policy of a change request differs from that of `base_version`.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct RequestFiles {
-    pub base_version: u64,
-    pub root: String,
-    /// Null for a removed file.
-    pub files: BTreeMap<String, Option<String>>,
 }

@@ -59,9 +59,8 @@ impl Arguments {
 fn read_pages(client: &Client, mut query: HistoryQuery, keeps_sources: bool) -> ApiResult<History> {
     let mut versions = Vec::new();
     while query.limit > 0 && query.max_version != Some(0) {
-        let mut page = client.get_history(query)?.versions;
+        let page = if keeps_sources { client.get_history(query) } else { client.list_versions(query) }?.versions;
         client.get_timer().record_progress();
-        page.iter_mut().filter(|_| !keeps_sources).for_each(|record| record.source.files.clear());
         let max_version = Some(page.last().map_or(0, |oldest| oldest.verdict.base_version));
         query = HistoryQuery { limit: query.limit - page.len(), max_version };
         versions.extend(page);

@@ -93,7 +93,7 @@ impl ApprovalCommand {
     pub(super) fn run(self, output: Output) -> anyhow::Result<ExitStatus> {
         match self {
             Self::Show(cluster) => {
-                let rule = cluster.connect("Reading the rule")?.list_requests(RequestQuery::default())?.approval_rule;
+                let rule = cluster.connect("Reading the rule")?.get_approval_rule()?.rule;
                 output.print_report(&ApprovalSetting { rule }, || describe_rule(rule).to_owned())?;
             }
             Self::Require { rule, cluster } => {

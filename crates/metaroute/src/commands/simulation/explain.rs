@@ -36,6 +36,7 @@ impl Arguments {
         let explanation = match self.target.open_target(policy.as_ref())? {
             Target::Cluster(cluster) => cluster.connect("Explaining")?.explain_route(&ExplainRequest {
                 policy_patch: None,
+                policy_edit: None,
                 base: policy.as_ref().map(|policy| cluster.find_recorded_base(policy)).transpose()?.unwrap_or_default(),
                 policy,
                 query,
