@@ -11,8 +11,10 @@ pub(crate) const VERSION_CONFIRMED_HEADER: HeaderName = HeaderName::from_static(
 pub(crate) const STATE_ID_HEADER: HeaderName = HeaderName::from_static("metaroute-state-id");
 /// Holds 128 MiB of new policy text and the names of its files. JSON doubles each quote, backslash, tab and line end.
 pub(crate) const MAX_BODY_BYTES: usize = 272 << 20;
-/// A token with the right `deploy` may send a network inventory.
-pub(crate) const MAX_DEPLOY_BODY_BYTES: usize = 512 << 20;
+/// The text of a network inventory.
+pub(crate) const MAX_INVENTORY_BYTES: usize = 512 << 20;
+/// A token with the right `deploy` may send the first version: a policy of the largest size, and an inventory.
+pub(crate) const MAX_DEPLOY_BODY_BYTES: usize = 2 * metaroute_policy::limits::MAX_SOURCE_BYTES + MAX_INVENTORY_BYTES;
 
 /// A line of a streamed response: any number of `Progress`, then one `Result` or `Error`.
 #[derive(Serialize, Deserialize)]

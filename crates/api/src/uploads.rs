@@ -1,7 +1,7 @@
 //! A client has no copy of the base, so it names the chunks that the leader has, and sends only the others.
 
 use crate::file_groups::FileGroups;
-use crate::{ApiError, ApiResult, ErrorKind, http::MAX_DEPLOY_BODY_BYTES};
+use crate::{ApiError, ApiResult, ErrorKind, http::MAX_INVENTORY_BYTES};
 use itertools::Itertools;
 use metaroute_network::NetworkFiles;
 use metaroute_policy::{SourceText, Sources, TextBuilder, TextChunk, hash_content, limits::MAX_SOURCE_BYTES};
@@ -84,7 +84,7 @@ pub(crate) fn shorten_request<R: Upload>(
     }
     if let Some((network, patch)) = request.network_mut()
         && let Some(files) =
-            network.clone().filter(|files| should_patch(files.list_texts().collect(), MAX_DEPLOY_BODY_BYTES))
+            network.clone().filter(|files| should_patch(files.list_texts().collect(), MAX_INVENTORY_BYTES))
     {
         if files.list_texts().any(|text| text.len() >= MIN_PARALLEL_BYTES) {
             files.list_texts().collect_vec().par_iter().flat_map(|text| text.chunks()).for_each(|chunk| _ = chunk.id());
@@ -212,7 +212,7 @@ impl ChunkIndexes {
         if let Some((network, patch)) = request.network_mut() {
             if let Some(NetworkPatch { base, files }) = patch.take() {
                 let index = self.inventories.find_entry(&base).unwrap_or_default().1;
-                let build_file = index.create_decoder("network", network.is_some(), &base, MAX_DEPLOY_BODY_BYTES)?;
+                let build_file = index.create_decoder("network", network.is_some(), &base, MAX_INVENTORY_BYTES)?;
                 *network = Some(files.try_map_texts(build_file)?);
             }
             if let Some(index) = network.as_ref().map(|files| ChunkIndex::new(None, files.list_texts())) {

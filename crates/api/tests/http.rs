@@ -255,7 +255,7 @@ fn body_of_a_policy_of_128_mib_is_accepted_even_if_every_byte_is_escaped() {
 fn follower_refuses_a_large_body_before_it_is_sent() {
     let cluster = MockCluster::start(false);
     let verify_token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap().0;
-    for (token, limit) in [(verify_token, 272 << 20), (cluster.read_admin_token(), 512 << 20)] {
+    for (token, limit) in [(verify_token, 272 << 20), (cluster.read_admin_token(), 2560 << 20)] {
         assert_eq!(start_upload(&cluster, SECOND, &token, limit + 1).0, "413");
     }
 }
@@ -264,10 +264,10 @@ fn follower_refuses_a_large_body_before_it_is_sent() {
 fn concurrent_uploads_are_limited_and_leave_room_for_small_requests() {
     let cluster = MockCluster::start(false);
     let start_upload = |length| start_upload(&cluster, FIRST, &cluster.read_admin_token(), length);
-    let uploads = [512 << 20, 512 << 20, 8 << 20, 1 << 20].map(start_upload);
+    let uploads = [2560 << 20, 2560 << 20, 8 << 20, 1 << 20].map(start_upload);
     assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100", "429", "100"]);
     drop(uploads);
-    wait_until(|| start_upload(512 << 20).0 == "100");
+    wait_until(|| start_upload(2560 << 20).0 == "100");
 }
 
 #[test]
@@ -276,7 +276,7 @@ fn uploads_of_a_weaker_token_do_not_use_the_budget_for_rollouts() {
     let token = cluster.create_client(TIMEOUT).create_token("ci", Right::Verify).unwrap().0;
     let uploads = [(); 3].map(|()| start_upload(&cluster, FIRST, &token, 272 << 20));
     assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100", "429"]);
-    let admin_uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &cluster.read_admin_token(), 512 << 20));
+    let admin_uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &cluster.read_admin_token(), 2560 << 20));
     assert_eq!(admin_uploads.each_ref().map(|(status, _)| status), ["100", "100"]);
 }
 
@@ -322,7 +322,7 @@ fn chunked_body_is_charged_for_the_bytes_that_have_arrived() {
         assert_eq!(read_status(&stream), "100");
         stream
     });
-    let uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &token, 512 << 20));
+    let uploads = [(); 2].map(|()| start_upload(&cluster, FIRST, &token, 2560 << 20));
     assert_eq!(uploads.each_ref().map(|(status, _)| status), ["100", "100"]);
     for (stream, padding, expected_status) in [(&mut small, 0, "200"), (&mut large, 4 << 20, "429")] {
         let body = format!(r#"{{"rollback_version": 1}}{}"#, " ".repeat(padding));
