@@ -338,6 +338,23 @@ fn never_holds_for_a_range_within_a_denied_one() {
 }
 
 #[test]
+fn never_is_proved_again_after_an_edit_of_a_prefix_list() {
+    let directory = copy_example("external-neighbors", "", str::to_owned);
+    let base = directory.path().join("policy.mr");
+    let edited = std::fs::read_to_string(&base).unwrap().replace("[198.51.100.0/24,", "[203.0.113.0/24,");
+    let edited = write_file(&directory, "edited.mr", edited);
+    for (prefix, policies) in [("203.0.113.0/24", [&base, &edited]), ("198.51.100.0/24", [&edited, &base])] {
+        let intent = format!("never receive link.relation == customer and prefix in [{prefix}]");
+        let (intent, [base, policy]) = (write_file(&directory, "intent.txt", intent), policies);
+        let report = run_json(
+            1,
+            &[&"simulate", policy, &"--base", base, &"--network", &directory.path(), &"--assertions", &intent],
+        );
+        assert!(report["assertions"][0]["announcement"].as_str().unwrap().contains(prefix), "{report}");
+    }
+}
+
+#[test]
 fn never_that_tests_no_rule_has_a_warning() {
     let intent = "never receive route.preference > 100\nnever send neighbor.name == \"lrach\"\nnever receive neighbor.name == \"larch\"";
     let results = check_never_lines("deny receive link.relation == peer", intent, 0);

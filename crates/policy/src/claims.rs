@@ -5,10 +5,12 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use crate::boundary::{ANNOUNCED, INSIDE};
+use crate::ir::{Fingerprint, compute_fingerprint};
+use crate::renumbering::Renumbering;
 use crate::{
-    ABSENT, Action, Attribute, Boundary, Comparison, ComponentId, ComponentKind, ComponentValue, Condition, Context,
-    Direction, GuardIndex, MemberPattern, Operand, Operation, Policy, Program, STAGE, Scope, Source, Sources, Value,
-    Weight, compile_submission,
+    ABSENT, Action, Attribute, AttributeId, Boundary, Comparison, ComponentId, ComponentKind, ComponentValue,
+    Condition, Context, Direction, GuardIndex, MemberPattern, Operand, Operation, Policy, PrefixListId, Program, STAGE,
+    Scope, Source, Sources, Span, Value, Weight, compile_submission,
 };
 
 /// The key in [`Sources::files`] of the claims. No path has it.
@@ -21,14 +23,55 @@ pub struct Claims {
     index: GuardIndex,
 }
 
-/// The routes that contradict a claim on one session.
-#[derive(PartialEq, Eq, Hash)]
+/// The routes that contradict a claim on one session, and maybe others that exceed the bound of a component. Its conditions read only
+/// the attributes that [`Claims::build_query_program`] adds.
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct ClaimQuery {
-    /// It holds for each of them, and maybe for others that exceed the bound of a component. Its only attributes are those that
-    /// [`Claims::build_query_program`] adds.
-    pub condition: Condition,
-    /// The components that have one possible value. `condition` does not read them.
+    /// What the claim says of such a route.
+    pub claimed: Condition,
+    /// The session refuses a route that meets any of these. None is a disjunction.
+    pub prohibitions: Vec<Condition>,
+    /// The components that have one possible value. No condition reads them.
     known: Vec<Option<ComponentValue>>,
+}
+
+/// Replaces the id of each prefix list by the key of its content.
+struct ListKeys<'a>(&'a Program);
+
+impl Renumbering for ListKeys<'_> {
+    fn get_attribute(&self, id: AttributeId) -> &Attribute {
+        &self.0.attributes[id]
+    }
+
+    fn get_kind(&self, id: ComponentId) -> &ComponentKind {
+        &self.0.components[id].kind
+    }
+
+    fn map_symbol(&self, symbol: Value) -> Value {
+        symbol
+    }
+
+    fn map_list(&self, id: PrefixListId) -> PrefixListId {
+        self.0.prefix_lists[id].key() as PrefixListId
+    }
+
+    fn map_span(&self, span: Span) -> Span {
+        span
+    }
+}
+
+impl ClaimQuery {
+    /// Whether each component has one possible value.
+    pub fn list_known_components(&self) -> Vec<bool> {
+        self.known.iter().map(Option::is_some).collect()
+    }
+}
+
+impl Condition {
+    /// Identifies this condition among those of all programs that have the attributes, components and symbols of `program`.
+    pub fn compute_content_key(&self, program: &Program) -> Fingerprint {
+        compute_fingerprint(&ListKeys(program).map_condition(self))
+    }
 }
 
 impl Claims {
@@ -87,24 +130,35 @@ impl Claims {
         session.specialize_condition(&claim.condition) == Condition::Constant(false)
     }
 
-    /// Returns the query for the claim at `index`, on the session of `context`.
-    pub fn build_query(&self, index: usize, context: &impl Context) -> ClaimQuery {
+    /// Returns the query for the claim at `index`, on the session of `context`. Unless it `reads_actions`, only the `deny` rules
+    /// prohibit a route.
+    pub fn build_query(&self, index: usize, context: &impl Context, reads_actions: bool) -> ClaimQuery {
         let (program, (direction, claim)) = (&self.policy.program, &self.boundary.claims[index]);
         let context = OpenSession(context, &self.boundary);
         let known = self.list_known_values(*direction, &context);
         let session = Session { claims: self, context: &(&self.index, &context), known: &known };
-        let is_claimed = session.specialize_condition(&claim.condition);
-        if is_claimed == Condition::Constant(false) {
-            return ClaimQuery { condition: is_claimed, known };
-        }
         let denials = session.select_rules(&program.denials, |denial| &denial.condition);
-        let actions = program.components.iter().enumerate();
+        let actions = program.components.iter().enumerate().filter(|_| reads_actions);
         let prohibitions = (denials.into_iter().map(|denial| session.specialize_condition(&denial.condition)))
             .chain(actions.map(|(id, component)| session.test_prohibition(&component.extend, Some(id))));
-        let is_accepted = Condition::disjoin(prohibitions).negate();
-        let sequences = self.list_ends().filter(|&(id, _)| known[id].is_none());
+        let prohibitions = prohibitions.flat_map(|condition| match condition {
+            Condition::Any(operands) => operands.to_vec(),
+            Condition::Constant(false) => Vec::new(),
+            _ => vec![condition],
+        });
+        ClaimQuery {
+            claimed: session.specialize_condition(&claim.condition),
+            prohibitions: prohibitions.collect(),
+            known,
+        }
+    }
+
+    /// Returns the condition that holds for each route of `query`.
+    pub fn build_condition(&self, query: &ClaimQuery) -> Condition {
+        let is_accepted = Condition::disjoin(query.prohibitions.iter().cloned()).negate();
+        let sequences = self.list_ends().filter(|&(id, _)| query.known[id].is_none());
         let ends = sequences.map(|(id, ends)| test_ends(id, ends.map(|(_, operand)| operand)));
-        ClaimQuery { condition: Condition::conjoin([is_claimed, is_accepted].into_iter().chain(ends)), known }
+        Condition::conjoin([query.claimed.clone(), is_accepted].into_iter().chain(ends))
     }
 
     /// In an announcement, a component that is no BGP attribute has the value that it originates, which usually is a constant.
@@ -200,11 +254,11 @@ impl<C: Context> Context for OpenSession<'_, C> {
         if operand == Operand::Link(self.1.closed) { 0 } else { self.0.get_value(operand) }
     }
 
-    fn is_prefix_in(&self, list: crate::PrefixListId) -> bool {
+    fn is_prefix_in(&self, list: PrefixListId) -> bool {
         self.0.is_prefix_in(list)
     }
 
-    fn is_origin_authorized(&self, list: crate::PrefixListId, asn: Value) -> bool {
+    fn is_origin_authorized(&self, list: PrefixListId, asn: Value) -> bool {
         self.0.is_origin_authorized(list, asn)
     }
 

@@ -9,21 +9,31 @@ use crate::encode::Layout;
 
 impl Hash for Layout<'_> {
     fn hash<H: Hasher>(&self, state: &mut H) {
+        self.hash_declarations(state);
+        for component in &self.program.components {
+            hash_action(&component.originate, state);
+            hash_action(&component.extend, state);
+        }
+        self.program.denials.len().hash(state);
+        self.program.denials.iter().for_each(|denial| denial.condition.hash(state));
+    }
+}
+
+impl Layout<'_> {
+    /// Hashes all but the actions and the `deny` rules.
+    pub(crate) fn hash_declarations(&self, state: &mut impl Hasher) {
         let Self { program, probes, insertions, activations } = self;
-        let Program { attributes, symbols, prefix_lists: _, components, denials, multipath: _ } = program;
-        (probes, insertions, activations, symbols.len(), attributes.len(), denials.len()).hash(state);
+        let Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath: _ } = program;
+        (probes, insertions, activations, symbols.len(), attributes.len(), components.len()).hash(state);
         // A pattern reads the text of a community.
         symbols.iter().enumerate().filter(|(_, symbol)| symbol.contains(':')).for_each(|entry| entry.hash(state));
         for Attribute { scope, name, source: _, domain, is_optional, span: _, quoted_symbols } in attributes {
             (scope, name, domain, is_optional, quoted_symbols.len()).hash(state);
             quoted_symbols.iter().for_each(|(symbol, _)| symbol.hash(state));
         }
-        for Component { name: _, span: _, kind, absent, is_generated: _, originate, extend } in components {
+        for Component { name: _, span: _, kind, absent, is_generated: _, originate: _, extend: _ } in components {
             (kind, absent).hash(state);
-            hash_action(originate, state);
-            hash_action(extend, state);
         }
-        denials.iter().for_each(|denial| denial.condition.hash(state));
     }
 }
 

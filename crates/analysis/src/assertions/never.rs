@@ -112,10 +112,10 @@ fn decide_claims(claims: &[Claim], model: &Model, versions: &[PolicyVersion]) ->
     };
     (versions.iter())
         .map(|(policy, routers)| {
-            decide_version(claims, &policy.sources, Some(&routers.iter().copied().collect()), &table)
+            decide_version(claims, &policy.sources, Some(&routers.iter().copied().collect()), (model, &table))
         })
         .reduce(|left, right| left.into_iter().zip(right).map(merge_outcomes).collect())
-        .unwrap_or_else(|| decide_version(claims, model.compiled_policy().sources(), None, &table))
+        .unwrap_or_else(|| decide_version(claims, model.compiled_policy().sources(), None, (model, &table)))
 }
 
 /// Decides `claims` on the sessions of `routers`, or else of all routers, which run `sources`.
@@ -123,10 +123,10 @@ fn decide_version(
     claims: &[Claim],
     sources: &Sources,
     routers: Option<&HashSet<RouterId>>,
-    table: &RouterTable,
+    state: (&Model, &RouterTable),
 ) -> Vec<Outcome> {
     let decide_group = |(group, compiled): (&[Claim], Result<Claims, String>)| {
-        let outcomes = compiled.and_then(|compiled| decide_group(group, &compiled, routers, table));
+        let outcomes = compiled.and_then(|compiled| decide_group(group, &compiled, routers, state));
         outcomes.unwrap_or_else(|error| group.iter().map(|_| Err(error.clone())).collect())
     };
     compile_groups(claims, sources).into_iter().flat_map(decide_group).collect()
@@ -137,10 +137,11 @@ fn decide_group(
     claims: &[Claim],
     compiled: &Claims,
     routers: Option<&HashSet<RouterId>>,
-    table: &RouterTable,
+    (model, table): (&Model, &RouterTable),
 ) -> Result<Vec<Outcome>, String> {
     let (network, program): (&Network, _) = (table.network, &*compiled.policy.program);
-    let bindings = &network.bind_declarations(program, None).map_err(|error| error.to_string())?.without_overlay();
+    let bindings = network.bind_declarations(program, Some((model.declarations(), model.bindings())));
+    let bindings = &bindings.map_err(|error| error.to_string())?.without_overlay();
     let query_program = compiled.build_query_program(bindings.symbols());
     let mut prover = ClaimProver::new(compiled, &query_program);
     let create_context = |arc, prefix| ArcContext { program, network, bindings, arc, prefix };
