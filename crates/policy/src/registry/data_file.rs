@@ -62,7 +62,12 @@ impl DataFile {
 
 /// The [`DataFile::render`] of the RPKI export `path`.
 pub(crate) fn normalize_vrps(path: &str, text: &str) -> Result<Arc<StoredVrps>, String> {
-    run_in_pool(text.len() >= MIN_PARALLEL_BYTES, || {
+    let is_large = text.len() >= MIN_PARALLEL_BYTES;
+    if is_json(path) && !is_large {
+        // A policy may have 100,000 prefix lists in JSON. Refusing one takes much less time than starting a pool.
+        rpki::parse_json_export(text)?;
+    }
+    run_in_pool(is_large, || {
         let (vrps, format) =
             (rpki::parse_in_current_pool(path, text)?.refuse_defect()?, DataFormat::from_vrp_path(path));
         let chunks = vrps.par_chunks(ROWS_PER_CHUNK).map(|chunk| format.render_rows(chunk.iter().copied().map_into()));

@@ -134,7 +134,7 @@ pub(super) fn build_vrp(asn: u32, prefix: IpNet, max_length: u8) -> Result<Vrp, 
     Ok(Vrp { asn, range: build_range(prefix, prefix.prefix_len(), max_length)? })
 }
 
-fn parse_json_export(text: &str) -> Result<Vec<Vrp>, String> {
+pub(super) fn parse_json_export(text: &str) -> Result<Vec<Vrp>, String> {
     let convert_roa = |Roa { asn, prefix, max_length }| {
         let Asn(asn) = asn;
         build_vrp(asn.ok_or_else(|| format!("the ROA of {prefix} has an invalid `asn`"))?, prefix, max_length)
