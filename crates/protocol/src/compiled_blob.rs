@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use metaroute_policy::ir::{CompiledPolicy, Encoded, EncodedNode};
-use metaroute_policy::{Sources, compile, memo};
+use metaroute_policy::{Policy, Sources, compile, memo};
 use serde::{Deserialize, Serialize};
 
 use crate::{Blob, BlobId};
@@ -57,11 +57,16 @@ impl Blob {
     /// Returns the [`CompiledPolicy`] of the [`Sources`] in this blob, unless they have an error. The result for a recent
     /// version takes no time.
     pub fn compile_policy(&self) -> Option<Self> {
+        self.compile_policy_with(|sources| compile(sources).ok())
+    }
+
+    /// As [`Self::compile_policy`], which later returns the same result. Tests pass a faulty `compiler`.
+    pub fn compile_policy_with(&self, compiler: impl FnOnce(&Sources) -> Option<Policy>) -> Option<Self> {
         let key = (memo::get_generation(), self.id());
         let cached = lock_entries().iter().find(|entry| entry.key == key).cloned();
         let entry = cached.or_else(|| {
             let sources: Arc<Sources> = self.decode_arc().ok()?;
-            Some(Arc::new(Entry { key, encoded: CompiledPolicy::new(compile(&sources).ok()?.into()).encode() }))
+            Some(Arc::new(Entry { key, encoded: CompiledPolicy::new(compiler(&sources)?.into()).encode() }))
         })?;
         let mut entries = lock_entries();
         entries.retain(|other| other.key.0 == key.0 && other.key != key);
