@@ -51,12 +51,7 @@ arrays that have an entry for each link. One pass over those 5 MB would take 0.5
 
 ## What remains
 
-| edit | ms on a worker | why |
-|---|--:|---|
-| A rule that tests an AS number that no route carried | 210 | The members of a set are numbered in sorted order, so all links are lowered again. |
-| A refresh of the RPKI export, or of a list that every session reads | 250 to 390 | A statement names a list by its content, so all of those links are specialized and lowered again. |
-| A rule that names a new symbol, such as a drain | 30 | The symbol columns are bound again. |
-| One changed row of the inventory | 65 | All columns are bound again, and each link's inputs are compared. |
+A new AS number, a refresh of a data file and a drain still cost a worker 30 to 390 ms. [A later change](edit-cost.md) removed most of that.
 
 A policy whose proof needs its long list, such as one `distance` with all rules in it, is still proved in one pass for each edit: 1.6 s for 200,000 rules.
 

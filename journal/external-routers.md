@@ -38,6 +38,10 @@ for each session, and sessions with equal residual conditions share a query. In 
 independent sets. That is too coarse here: `first == 7` would not contradict `first == 64501`. A query therefore has one optional
 integer for each end, which must be a member of the path. Each counterexample is replayed on the reference evaluator.
 
+Sessions with their own prefix filters share no query, so three general claims took 7.3 s of each verdict on the internet workload.
+After a proof, the prover now removes each prohibition that the proof does not need. A session that has all the remaining ones, the *core*,
+needs no query. Versions share the other proofs by their content.
+
 ## Cost
 
 With 200 internal routers, 1,000 sessions, 950 prefix filters and 101,000 announcements, `simulate` takes 0.39 s of CPU and 110 MB.
