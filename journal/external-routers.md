@@ -38,9 +38,10 @@ for each session, and sessions with equal residual conditions share a query. In 
 independent sets. That is too coarse here: `first == 7` would not contradict `first == 64501`. A query therefore has one optional
 integer for each end, which must be a member of the path. Each counterexample is replayed on the reference evaluator.
 
-Sessions with their own prefix filters share no query, so three general claims took 7.3 s of each verdict on the internet workload.
+Sessions with their own prefix filters share no query, so three general claims took 5.5 to 6.7 s of each verdict on the Internet workload.
 After a proof, the prover now removes each prohibition that the proof does not need. A session that has all the remaining ones, the *core*,
-needs no query. Versions share the other proofs by their content.
+needs no query. Versions share the other proofs by their content. The same claims then took 0.13 to 0.20 s, and 1.3 s the first time
+(`benchmark_slice`, one slice of 136, five verdicts on a busy machine). The worker with that slice still compiles the sources.
 
 ## Cost
 
