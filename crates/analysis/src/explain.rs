@@ -12,7 +12,7 @@ use crate::{
 };
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_engine::{Model, Progress, Selection, Simulation, Table};
+use metaroute_engine::{FibEntry, Model, Progress, Selection, Simulation, Table};
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_policy::{EXIT_NAME, Program, Weight};
 use metaroute_selector::{find_covering_destinations, find_prefixes_within};
@@ -64,10 +64,22 @@ fn build_explanation(
     let packet_matches = network.find_matching_destinations(forwarding_address).collect_vec();
     let destinations = packet_matches.iter().copied().sorted().collect_vec();
     let simulation = converge(&destinations);
-    let hops =
-        trace_packet(network, router, &packet_matches, |router, id| get_table(&simulation, id).get_selection(router));
+    let (hops, forwarding_outcome) = trace_worst_branch(&simulation, router, &packet_matches);
+    let load_routes = |destination| Routes {
+        model,
+        evaluator: PathEvaluator::new(model),
+        destination,
+        table: get_table(&simulation, destination).routes(),
+    };
+    let discarding_rule = hops.last().and_then(|&(endpoint, found)| {
+        let routes = load_routes(found.filter(|&id| get_table(&simulation, id).is_discarding(endpoint))?);
+        Some(
+            routes
+                .evaluator
+                .locate_source(routes.evaluator.find_discard(routes.destination, &routes.trace_path(endpoint)?)?),
+        )
+    });
     let last_table = hops.last().and_then(|&(router, found)| Some((router, get_table(&simulation, found?))));
-    let dead_end = last_table.and_then(|(router, table)| table.find_dead_end(router));
     let final_arcs = last_table.into_iter().flat_map(|(router, table)| table.follow_dead_end(router));
     let get_name = |router| network.get_router_name(router).to_owned();
     let forwarding_matches = hops.iter().dedup_by(|left, right| left.1 == right.1).filter_map(|&(router, found)| {
@@ -88,11 +100,8 @@ fn build_explanation(
             .chain(final_arcs.map(|arc| network.get_sender(arc)))
             .map(get_name)
             .collect(),
-        forwarding_outcome: match dead_end {
-            Some(end) => end.is_loop.then_some(PacketOutcome::Looping),
-            None => hops.last().and_then(|&end| find_outcome(network, &packet_matches, end)),
-        }
-        .unwrap_or(PacketOutcome::Dropped),
+        forwarding_outcome,
+        discarding_rule,
         forwarding_matches: forwarding_matches.collect(),
         prohibited_longer_matches: found.prohibited_longer_matches,
         inner_destination_count: inner_destinations.len(),
@@ -104,12 +113,7 @@ fn build_explanation(
         path_without_failures: Vec::new(),
     };
     if let Some(destination) = found.destination {
-        let routes = Routes {
-            model,
-            evaluator: PathEvaluator::new(model),
-            destination,
-            table: get_table(&simulation, destination).routes(),
-        };
+        let routes = load_routes(destination);
         [explanation.origins, explanation.crashed_origins] = [true, false].map(|is_live| {
             let origins = list_origin_routers(network, destination);
             origins.filter(|&origin| network.is_router_live(origin) == is_live).map(get_name).collect()
@@ -126,6 +130,43 @@ fn build_explanation(
         }
     }
     Ok(explanation)
+}
+
+/// Returns [`trace_packet`] with its outcome. If that delivers the packet and another branch does not, it returns that one.
+fn trace_worst_branch(
+    simulation: &Simulation,
+    start: RouterId,
+    matches: &[DestinationId],
+) -> (Vec<(RouterId, Option<DestinationId>)>, PacketOutcome) {
+    let network = simulation.model().network();
+    let get_entry = |router, id| FibEntry {
+        selection: get_table(simulation, id).get_selection(router),
+        ..simulation.get_fib_entry(router, id)
+    };
+    let trace_from = |router| trace_packet(network, router, matches, get_entry);
+    let (mut stack, mut visited, mut selected) = (vec![(Vec::new(), start)], foldhash::HashSet::default(), None);
+    while let Some((mut hops, router)) = stack.pop() {
+        let first_index = hops.len();
+        hops.extend(trace_from(router));
+        let outcome = match hops[hops.len() - 1] {
+            (endpoint, Some(id)) if get_table(simulation, id).is_discarding(endpoint) => PacketOutcome::Discarded,
+            (endpoint, Some(id)) if let Some(end) = get_table(simulation, id).find_dead_end(endpoint) => {
+                if end.is_loop { PacketOutcome::Looping } else { PacketOutcome::Dropped }
+            }
+            end => find_outcome(network, matches, end).unwrap_or(PacketOutcome::Dropped),
+        };
+        if outcome != PacketOutcome::Delivered {
+            return (hops, outcome);
+        }
+        for (index, &(router, found)) in
+            hops.iter().enumerate().skip(first_index).filter(|(_, hop)| visited.insert(hop.0))
+        {
+            let branches = found.into_iter().flat_map(|id| simulation.get_fib_entry(router, id).branches);
+            stack.extend(branches.map(|arc| (hops[..=index].to_vec(), network.get_sender(arc))));
+        }
+        selected.get_or_insert(hops);
+    }
+    (selected.unwrap_or_default(), PacketOutcome::Delivered)
 }
 
 /// Returns the outcome of a packet that has `matches`, longest first, if it ends at an origination of `endpoint`.
@@ -245,7 +286,7 @@ impl Routes<'_> {
     /// Marks those of `candidates` over whose arcs `router` divides its packets with `multipath`.
     fn mark_branches<'c>(&self, router: RouterId, candidates: impl Iterator<Item = (&'c mut Candidate, ArcId)>) {
         let (Some(multipath), Selection::Learned(selected)) =
-            (self.model.multipath(), self.table.get_selection(router))
+            (self.model.multipath().filter(|_| !self.table.is_discarding(router)), self.table.get_selection(router))
         else {
             return;
         };

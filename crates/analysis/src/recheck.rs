@@ -131,7 +131,10 @@ fn find_mismatch(recomputed: &Simulation, cached: &[Simulation]) -> Option<Strin
             let (table, cached_table) = (recomputed.get_table(class), cached.get_table(cached_class));
             table.for_each_differing_router(cached_table, |router| different_router = Some(router));
             let find_tie = || table.list_tie_differences(cached_table).next().map(|arc| network.get_receiver(arc));
-            let route = format_route(destination, different_router.or_else(find_tie)?);
+            let route = format_route(
+                destination,
+                different_router.or_else(find_tie).or_else(|| table.list_discard_differences(cached_table).next())?,
+            );
             Some(format!("the cached route to {route} differs from a run from empty tables"))
         })
     })

@@ -4,6 +4,7 @@
 use crate::error::{AnalysisError, Result};
 use crate::path::Path;
 use crate::{SourceLine, abbreviate_text};
+use itertools::Itertools;
 use metaroute_engine::Model;
 use metaroute_network::{ArcContext, ArcId, Bindings, DestinationId, Network, OriginContext};
 use metaroute_policy::{GuardIndex, Policy, Prohibition, Span, Weight};
@@ -62,6 +63,32 @@ impl PathEvaluator {
     pub(crate) fn is_elimination(&self, prohibition: Prohibition) -> bool {
         let within = self.bindings.overlay().and_then(|bound| bound.overlay.within);
         within.is_some_and(|within| self.policy.program.components[within.med].span == prohibition.span)
+    }
+
+    /// Returns the rule by which the first router of `path` discards the packets of that route.
+    pub(crate) fn find_discard(&self, destination: DestinationId, path: &Path) -> Option<Span> {
+        let (program, prefix) = (&self.policy.program, self.network.get_prefix(destination));
+        let context = OriginContext::for_router(program, &self.bindings, path.router, prefix);
+        program.find_discard((prefix, &self.evaluate_path(destination, path).ok()?, path.arcs.is_empty()), &context)
+    }
+
+    /// Returns an `aggregate` or `advertise` rule that would prohibit `path` if it suppressed its prefixes wherever it applies.
+    pub(crate) fn find_dependency(&self, destination: DestinationId, path: &Path) -> Option<Span> {
+        let (program, prefix) = (&self.policy.program, self.network.get_prefix(destination));
+        let rules = program.list_dependencies().filter(|(_, rule)| rule.kind.controlled_prefixes().contains(&prefix));
+        let suppressions =
+            rules.cartesian_product(path.list_routers(&self.network).collect_vec()).filter(|&((_, rule), router)| {
+                let context = OriginContext::for_router(program, &self.bindings, router, prefix);
+                program.run_route_test(rule.router_test(), &Weight(Vec::new()), &context).is_some()
+            });
+        let suppressions = suppressions.map(|((id, _), router)| (id, router)).collect_vec();
+        let bindings = (!suppressions.is_empty()).then(|| self.bindings.with_suppressions(suppressions))?;
+        Some(
+            Self::from_bindings(self.policy.clone(), &self.network, bindings)
+                .evaluate_path(destination, path)
+                .err()?
+                .span,
+        )
     }
 
     pub(crate) fn locate_source(&self, span: Span) -> SourceLine {

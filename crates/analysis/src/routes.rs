@@ -82,8 +82,12 @@ pub(crate) fn trace_packet(
     network: &Network,
     router: RouterId,
     destinations: &[DestinationId],
-    get_selection: impl Fn(RouterId, DestinationId) -> Selection,
+    get_fib_entry: impl Fn(RouterId, DestinationId) -> FibEntry,
 ) -> Vec<(RouterId, Option<DestinationId>)> {
+    let get_selection = |router, destination| match get_fib_entry(router, destination) {
+        FibEntry { is_discard: true, .. } => Selection::Originated,
+        entry => entry.selection,
+    };
     let find_match = |router| {
         destinations.iter().copied().find(|&destination| get_selection(router, destination) != Selection::Prohibited)
     };
@@ -123,14 +127,16 @@ pub fn list_routes<'a>(
         let hops = match lookup {
             // Selections alone do not show the IGP path that a session stands for.
             Lookup::Address(_) if !network.has_sessions_file() => {
-                trace_packet(network, router, &destinations[index], get_selection)
+                trace_packet(network, router, &destinations[index], &get_fib_entry)
             }
             _ => Vec::new(),
         };
-        let branches = found.destination.map(|destination| get_fib_entry(router, destination).branches);
-        let next_hops = branches.iter().flatten().map(|&arc| network.get_router_name(network.get_sender(arc)));
+        let entry = found.destination.map(|destination| get_fib_entry(router, destination));
+        let next_hops =
+            entry.iter().flat_map(|entry| &entry.branches).map(|&arc| network.get_router_name(network.get_sender(arc)));
         Some(RouteRow {
             other_next_hops: next_hops.dedup().filter(|&name| name != names[1]).join(" "),
+            discards: entry.as_ref().is_some_and(|entry| entry.is_discard),
             prefix: found.prefix,
             router: network.get_router_name(router).to_owned(),
             status: if path.is_some() { RouteStatus::Routed } else { RouteStatus::Prohibited },
@@ -158,6 +164,7 @@ pub fn write_routes_csv(rows: impl IntoIterator<Item = RouteRow>, writer: impl i
         "prohibited_longer_matches",
         "forwarding_path",
         "other_next_hops",
+        "discards",
     ];
     writer.write_record(header)?;
     for mut row in rows {
@@ -205,7 +212,7 @@ mod tests {
         let rows = list_routes(&network, &lookups, |_, _| Some(1), |_, _| Selection::Originated.into()).collect_vec();
         let mut csv = Vec::new();
         write_routes_csv(rows.clone(), &mut csv).unwrap();
-        assert!(csv.ends_with(b"::/0,'-a,routed,'-a,'-a,1,,,,\n"));
+        assert!(csv.ends_with(b"::/0,'-a,routed,'-a,'-a,1,,,,,false\n"));
         assert_eq!(parse_routes_csv(&csv).unwrap(), rows);
     }
 }

@@ -266,6 +266,7 @@ type Explanation = {
   path: string[];
   forwarding_address: string;
   forwarding_path: string[];
+  discarding_rule: SourceLine | null;
   forwarding_outcome: "delivered" | "discarded" | "dropped";
   forwarding_matches: { router: string; prefix: string }[];
   prohibited_longer_matches: string[];

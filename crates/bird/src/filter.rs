@@ -5,11 +5,13 @@ use crate::prefix_sets::PrefixSets;
 use crate::render_block;
 use indexmap::IndexMap;
 use itertools::Itertools;
-use metaroute_network::{ArcContext, Bindings, Network};
+use metaroute_network::{ArcContext, Bindings, Network, OriginContext};
 use metaroute_policy::ir::{Part, Predicate, Shared, Specializer, Statement, Translator, Update};
-use metaroute_policy::{ComponentId, Context, Program};
+use metaroute_policy::{ComponentId, Context, DISCARD_TEST, Program};
 
 const REJECT: &str = "reject;";
+/// The name of the function that applies the `discard` rules, after the scope of its generation.
+pub(crate) const DISCARD_SUFFIX: &str = "_apply_discards";
 
 /// What a policy does to a route over one arc.
 pub(crate) struct Extension {
@@ -37,6 +39,25 @@ pub(crate) fn list_extensions(
         Extension { denials: specialize(&mut denials), registers: registers.iter_mut().map(specialize).collect() }
     };
     network.list_arcs().map(specialize_arc).collect()
+}
+
+/// Returns the `discard` rules of each router, unless the policy has none.
+pub(crate) fn list_discards(
+    program: &Program,
+    translator: &Translator,
+    network: &Network,
+    bindings: &Bindings,
+) -> Vec<Shared<Statement>> {
+    if program.route_tests.is_empty() {
+        return Vec::new();
+    }
+    let mut specializer = Specializer::new(translator, Part::RouteTest(DISCARD_TEST));
+    let specialize_router = |router| {
+        let context = OriginContext::for_router(program, bindings, router, Default::default());
+        let id = specializer.specialize(&|operand| context.get_value(operand));
+        specializer.get_statement(id).clone()
+    };
+    network.list_routers().map(specialize_router).collect()
 }
 
 pub(crate) struct SharedFunction {
@@ -86,6 +107,21 @@ impl<'a> FilterWriter<'a> {
         statements.extend(assignments);
         statements.push(format!("{scope}_store_rank({scope}_compare_with_own());\naccept;"));
         format!("{declarations}\n{}", render_block(statements))
+    }
+
+    /// Returns the function that makes a route a blackhole if `discards` prohibits it.
+    pub(crate) fn render_discard_function(&mut self, discards: &Statement) -> String {
+        let (encoding, ids) = (self.encoding, 0..self.encoding.registers.len());
+        let declarations = ids.clone().map(|id| format!(" int {};", encoding.get_old_variable(id))).join("");
+        let reads = ids
+            .map(|id| format!("{} = read_field({});", encoding.get_old_variable(id), encoding.get_field_constant(id)));
+        let test = format!("if {} then dest = RTD_BLACKHOLE;", self.render_predicate(&discards.to_prohibition()));
+        format!(
+            "# Discards the packets of a route that the router still advertises.\n\
+             function {}{DISCARD_SUFFIX}()\nlclist old_communities;{declarations}\n{}",
+            encoding.scope,
+            render_block(itertools::chain!(["old_communities = bgp_large_community;".to_owned()], reads, [test]))
+        )
     }
 
     fn render_statement(&mut self, id: ComponentId, statement: &Statement) -> Vec<String> {

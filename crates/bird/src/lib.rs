@@ -28,7 +28,7 @@ pub use directory::{ExportDirectory, ExportReport};
 use encoding::Encoding;
 use manifest::{Generation, Manifest};
 use metaroute_network::{Network, NetworkError};
-use metaroute_policy::ir::Translator;
+use metaroute_policy::ir::{Shared, Statement, Translator};
 use metaroute_policy::{Diagnostic, Diagnostics, Policy};
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
@@ -65,6 +65,8 @@ struct Export<'a> {
     /// The address of the receiver of each arc.
     addresses: Vec<IpAddr>,
     extensions: Vec<filter::Extension>,
+    /// By router: the statement that prohibits the routes whose packets it discards. Empty without `discard` rules.
+    discards: Vec<Shared<Statement>>,
     merging: Option<multipath::PathMerging>,
 }
 
@@ -86,6 +88,15 @@ impl<'a> Export<'a> {
                 "a policy with an `overlay` cannot be exported",
             )));
         }
+        if let Some((id, _)) = program.list_dependencies().next() {
+            let diagnostic = Diagnostic::error(program.attributes[id].span, "BIRD cannot express this rule exactly")
+                .with_note("its filters cannot read the route that a router has selected for another prefix");
+            return Err(refuse_policy(diagnostic));
+        } else if let Some(rule) = program.route_tests.iter().flatten().next().filter(|_| program.multipath.is_some()) {
+            let diagnostic = Diagnostic::error(rule.span, "BIRD cannot express `discard` with `multipath` exactly")
+                .with_note("it would test each of the routes that it merges, and not only the selected one");
+            return Err(refuse_policy(diagnostic));
+        }
         let bindings = network.bind(program)?;
         let translator = Translator::new(program, bindings.symbols());
         let encoding = stack::check_nesting(program)
@@ -102,6 +113,7 @@ impl<'a> Export<'a> {
         });
         Ok(Self {
             own_routes,
+            discards: filter::list_discards(program, &translator, network, &bindings),
             merging: merging.transpose()?,
             router_ids: identities::assign_router_ids(network, &router_numbers)?,
             asns: identities::assign_asns(network, &router_numbers)?,

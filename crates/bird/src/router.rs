@@ -3,7 +3,7 @@
 //! Each generation has its own tables and sessions. Pipes copy its routes to the master tables, and so to the kernel.
 
 use crate::encoding::format_scope;
-use crate::filter::FilterWriter;
+use crate::filter::{DISCARD_SUFFIX, FilterWriter};
 use crate::library::LIBRARY_FILE;
 use crate::multipath::FORWARDING_RANK_SUFFIX;
 use crate::rank::PREFERENCES_PER_GENERATION;
@@ -74,6 +74,8 @@ impl Export<'_> {
         let arcs = self.network.get_incoming_arcs(router).iter().enumerate();
         let sessions =
             arcs.map(|(index, &arc)| self.render_session(&mut writer, arc, index, &previous_sessions)).collect_vec();
+        let discards = self.discards.get(router.index()).filter(|statement| !statement.is_keep());
+        let discard_function = discards.map(|statement| writer.render_discard_function(statement));
         let declarations = format!(
             "ipv4 table {scope}_table4;\nipv6 table {scope}_table6;\ndefine {scope}_TAG = {};\n{}",
             self.generation.compute_tag(),
@@ -87,6 +89,7 @@ impl Export<'_> {
             writer.prefix_sets.definitions,
             writer.functions.into_values().map(|function| function.definition),
             functions,
+            discard_function,
             tied_component_count.map(|count| self.encoding.render_forwarding_rank_function(count)),
             originations,
             sessions
@@ -142,10 +145,12 @@ impl Export<'_> {
 /// Returns the pipes of the `generation` that `section` defines. Their filter ends with `demotion`.
 fn render_pipes(generation: u32, section: &str, demotion: Option<String>) -> String {
     let scope = format_scope(generation);
-    let function = format!("{scope}{FORWARDING_RANK_SUFFIX}");
-    let ranking = (section.contains(&format!("\nfunction {function}(")))
-        .then(|| format!("{function}(65535 - preference - (65535 - preference) / 3 * 3);"));
-    let statements = chain(ranking, demotion).join(" ");
+    let render_call = |suffix: &str, argument: &str| {
+        section.contains(&format!("\nfunction {scope}{suffix}(")).then(|| format!("{scope}{suffix}({argument});"))
+    };
+    let ranking = render_call(FORWARDING_RANK_SUFFIX, "65535 - preference - (65535 - preference) / 3 * 3");
+    let discard = render_call(DISCARD_SUFFIX, "");
+    let statements = chain!(ranking, discard, demotion).join(" ");
     let filter = if statements.is_empty() { "all".to_owned() } else { format!("filter {{ {statements} accept; }}") };
     let render_pipe = |version| {
         let options =

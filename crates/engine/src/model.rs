@@ -1,13 +1,19 @@
 //! A policy compiled for one state of a network.
 
-use crate::compile::{ExtensionId, Extensions, Functions, Layout};
+use crate::compile::{ExtensionId, Extensions, Functions, Layout, LoweredTests};
+use crate::dependencies::{Dependencies, Witnesses};
 use crate::difference::ArcDifferenceCache;
 use crate::graph::Graph;
 use crate::translation::Translation;
 use itertools::Itertools;
-use metaroute_network::{ArcContext, ArcId, Bindings, Network, NetworkError, OriginContext, Origination, RouterId};
+use metaroute_network::{
+    ArcContext, ArcId, Bindings, LinkId, Network, NetworkError, OriginContext, Origination, RouterId,
+};
 use metaroute_policy::ir::{CompiledPolicy, Member, ProgramDifference, Rank, SiteTable, Translator};
-use metaroute_policy::{Context, Fact, GuardIndex, Multipath, Operand, Policy, Program, Scope, Value};
+use metaroute_policy::{
+    AttributeId, AttributeSource, Context, DISCARD_TEST, Fact, GuardIndex, Multipath, Operand, Policy, Program, Scope,
+    Value,
+};
 use std::sync::{Arc, OnceLock};
 
 /// The packed weight layout and the extension of each arc. The policy must be strictly monotonic.
@@ -18,6 +24,10 @@ pub struct Model {
     /// By key word: the bits in which a tie equals the selected route.
     pub(crate) tie_masks: Vec<u64>,
     pub(crate) extensions: Arc<Extensions>,
+    pub(crate) route_tests: LoweredTests,
+    pub(crate) dependencies: Arc<Dependencies>,
+    /// `None` unless the model has dependencies, and has resolved them.
+    pub(crate) witnesses: Option<Witnesses>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
     pub(crate) arc_differences: ArcDifferenceCache,
     /// Only for the `within` of an overlay.
@@ -25,6 +35,7 @@ pub struct Model {
 }
 
 /// A policy with the values that its attributes have in a network.
+#[derive(Clone)]
 pub(crate) struct BoundPolicy {
     pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) network: Network,
@@ -59,9 +70,34 @@ impl Model {
         Self::build(policy, network, Some(self))
     }
 
-    /// As [`Self::derive`] from `base`, or as [`Self::new`] without one.
+    /// As [`Self::derive`] from `base`, or as [`Self::new`] without one. With `aggregate` or `advertise` rules, each of these
+    /// runs the protocol for some prefixes.
     pub fn build(policy: Arc<CompiledPolicy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
         let bound = BoundPolicy::new(policy, network, base.map(|base| &base.bound))?;
+        Ok(Self::compile(bound, base).resolve_dependencies(base))
+    }
+
+    /// Returns the model in which the rules suppress their prefixes as `suppressions` say, whatever the routes are.
+    pub(crate) fn with_suppressions(&self, suppressions: Vec<(AttributeId, RouterId)>) -> Self {
+        let bindings = self.bindings().with_suppressions(suppressions).into();
+        Self::compile(BoundPolicy { bindings, ..self.bound.clone() }, Some(self))
+    }
+
+    pub(crate) fn with_witnesses(&self, witnesses: Witnesses) -> Self {
+        Self {
+            witnesses: Some(witnesses),
+            full_graph: self.full_graph.clone(),
+            ..Self::compile(self.bound.clone(), Some(self))
+        }
+    }
+
+    /// Returns the model of the same policy with `links` down and `routers` crashed.
+    pub(crate) fn with_failures(&self, links: &[LinkId], routers: &[RouterId]) -> Self {
+        let bound = BoundPolicy { network: self.network().with_failures(links, routers), ..self.bound.clone() };
+        Self::compile(bound, Some(self)).resolve_dependencies(Some(self))
+    }
+
+    fn compile(bound: BoundPolicy, base: Option<&Self>) -> Self {
         let translation = base.map(|base| Translation::new(base.network(), &bound.network));
         let change = base.zip(translation.as_ref()).and_then(|(base, translation)| {
             let programs = ProgramDifference::from_rules(&base.bound.translator, &bound.translator)?;
@@ -71,7 +107,10 @@ impl Model {
         let layout = Layout::new(bound.translator.list_registers(), &bound.network, &functions, change.as_ref());
         let extensions = Extensions::build(&functions, (&layout, &bound), change.as_ref());
         let multipath = bound.policy.declarations().multipath;
-        Ok(Self {
+        Self {
+            route_tests: functions.route_tests.lower_predicates(&layout),
+            dependencies: Dependencies::build(&bound, base),
+            witnesses: None,
             tie_masks: layout.list_rank_masks(multipath.map_or(layout.registers.len(), |own| own.component_count)),
             bound,
             functions,
@@ -80,7 +119,7 @@ impl Model {
             full_graph: OnceLock::new(),
             guard_index: OnceLock::new(),
             arc_differences: Default::default(),
-        })
+        }
     }
 
     pub fn compiled_policy(&self) -> &Arc<CompiledPolicy> {
@@ -108,6 +147,18 @@ impl Model {
     #[inline]
     pub fn multipath(&self) -> Option<&Multipath> {
         self.declarations().multipath.as_ref()
+    }
+
+    /// Whether the policy has a `discard` rule that applies to some router, or an `aggregate` or `advertise` rule.
+    pub fn may_discard(&self) -> bool {
+        !self.functions.route_tests.list_routers(DISCARD_TEST).is_empty() || !self.dependencies.rules.is_empty()
+    }
+
+    /// Whether a route is known to be discarded in both models or in neither.
+    pub(crate) fn has_same_discards(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|model| model.dependencies.rules.iter().map(|rule| &rule.dependency));
+        let has_none = !self.may_discard() && !other.may_discard();
+        has_none || (Arc::ptr_eq(&self.functions.route_tests, &other.functions.route_tests) && own.eq(others))
     }
 
     /// Returns the number in proportion to which `arc` gets the traffic that its receiver divides.
@@ -192,6 +243,35 @@ impl BoundPolicy {
             && other.policy.has_normal_symbols()
             && (self.network.shares_originations_with(&other.network)
                 || self.network.shares_attributes_with(&other.network))
+            && self.list_suppressions(true).eq(other.list_suppressions(true))
+    }
+
+    /// Whether a route test is known to mean the same at each router in both.
+    pub(crate) fn has_same_router_values(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|bound| bound.policy.declarations());
+        let has_same_columns = |id: usize| {
+            own.attributes[id].scope != Scope::Router
+                || matches!(own.attributes[id].source, AttributeSource::Dependency(_))
+                || self.bindings.get_column(id) == other.bindings.get_column(id)
+        };
+        self.translator.has_same_attributes(&other.translator)
+            && self.network.router_count() == other.network.router_count()
+            && self.bindings.symbols() == other.bindings.symbols()
+            && own
+                .components
+                .iter()
+                .map(|component| &component.kind)
+                .eq(others.components.iter().map(|other| &other.kind))
+            && (0..own.attributes.len()).all(has_same_columns)
+    }
+
+    /// Returns the suppressions of the aggregates, or else of the `advertise` rules, by the names of their attributes.
+    fn list_suppressions(&self, is_aggregate: bool) -> impl Iterator<Item = (&str, RouterId)> {
+        self.bindings.suppressions().iter().filter_map(move |&(id, router)| {
+            let attribute = &self.policy.declarations().attributes[id];
+            matches!(&attribute.source, AttributeSource::Dependency(rule) if rule.kind.is_aggregate() == is_aggregate)
+                .then_some((&*attribute.name, router))
+        })
     }
 }
 
@@ -232,7 +312,8 @@ impl<'a> Change<'a> {
         let has_same_arc_values = old.bound.policy.has_normal_symbols()
             && new.policy.has_normal_symbols()
             && old.network().shares_attributes_with(&new.network)
-            && old.bindings().has_same_derived_values(&new.bindings);
+            && old.bindings().has_same_derived_values(&new.bindings)
+            && old.bound.list_suppressions(false).eq(new.list_suppressions(false));
         Self { old, new, translation, programs, has_same_arc_values, changed_inputs: OnceLock::new() }
     }
 

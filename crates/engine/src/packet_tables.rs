@@ -22,6 +22,7 @@ pub struct DeadEnd {
 }
 
 /// What a packet table is derived from.
+#[derive(Clone)]
 pub(crate) struct Derivation {
     routes: Arc<Table>,
     trees: Vec<(RouterId, Arc<ExitTree>)>,

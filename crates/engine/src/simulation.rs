@@ -1,5 +1,6 @@
 //! The stable state of all routers for some destinations.
 
+use crate::discards::update_discards;
 use crate::graph::Graph;
 use crate::packet_tables::derive_packet_table;
 use crate::parallel_run::{ClassResult, ParallelRun};
@@ -29,7 +30,22 @@ impl Simulation {
         for ((_, change_count), destinations) in results.iter_mut().zip(classes.iter()) {
             *change_count *= destinations.len() as u64;
         }
-        Self::from_results(model, graph, classes.into(), results)
+        Self::from_results(model, graph, classes.into(), results).with_discards(None, |_, _| false)
+    }
+
+    /// Sets the discards of all tables, except those that `is_current` accepts. `old` is the model that tables may come from.
+    pub(crate) fn with_discards(
+        mut self,
+        old: Option<&Model>,
+        is_current: impl Fn(ClassId, &Arc<Table>) -> bool,
+    ) -> Self {
+        if self.model.may_discard() || old.is_some_and(Model::may_discard) {
+            let has_same_rules = old.is_some_and(|old| old.has_same_discards(&self.model));
+            let mut class_ids = self.classes.list_ids();
+            class_ids.retain(|&class| !(has_same_rules && is_current(class, &self.tables[class.index()])));
+            update_discards((&self.model, &self.graph, &self.classes), class_ids, Arc::make_mut(&mut self.tables));
+        }
+        self
     }
 
     /// Returns the totals of [`Self::converge`]. It is faster and needs less memory, because it keeps no table.
@@ -122,6 +138,6 @@ impl Simulation {
     /// Returns [`Self::get_selection`] with the way in which `router` forwards by it.
     pub fn get_fib_entry(&self, router: RouterId, destination: DestinationId) -> FibEntry {
         let Some(table) = self.find_routes(destination) else { return Selection::Prohibited.into() };
-        FibEntry::new(&self.model, table.get_selection(router), table.list_ties_at(router))
+        FibEntry::new(&self.model, table.get_selection(router), table.list_ties_at(router), table.is_discarding(router))
     }
 }

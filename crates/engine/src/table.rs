@@ -128,6 +128,7 @@ impl Findings {
 }
 
 /// The selection of each router for one destination class.
+#[derive(Clone)]
 pub struct Table {
     pub(crate) format: Arc<TableFormat>,
     /// The bytes that `format` lists, eight to a word in little-endian order.
@@ -139,11 +140,21 @@ pub struct Table {
     pub(crate) ties: Ties,
     /// Only in a packet table.
     pub(crate) derivation: Option<Box<Derivation>>,
+    /// The routers that discard, each as the bit of its id. A table that is derived from this one starts with none.
+    pub(crate) discards: Ties,
 }
 
 impl Table {
     pub(crate) fn new(format: Arc<TableFormat>, words: Vec<u64>, findings: Findings) -> Self {
-        Self { format, words: Arc::new(words), patch: Vec::new(), findings, ties: Ties::default(), derivation: None }
+        Self {
+            format,
+            words: Arc::new(words),
+            patch: Vec::new(),
+            findings,
+            ties: Ties::default(),
+            derivation: None,
+            discards: Ties::default(),
+        }
     }
 
     /// Returns this table with the slots of `patch`, each given with the index of its router.
@@ -161,6 +172,7 @@ impl Table {
             findings,
             ties: self.ties.clone(),
             derivation: None,
+            discards: Ties::default(),
         }
         .normalize_patch()
     }
@@ -187,7 +199,8 @@ impl Table {
             }
             Arc::new(bytes.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).collect())
         };
-        Self { format: format.clone(), words, patch, findings, ties, derivation: None }.normalize_patch()
+        Self { format: format.clone(), words, patch, findings, ties, derivation: None, discards: Ties::default() }
+            .normalize_patch()
     }
 
     /// Sorts the patch, in which the first entry of a router counts, and writes a large one into a copy of the words.
@@ -245,8 +258,23 @@ impl Table {
 
     /// Returns the arcs for which [`Self::is_tie`] holds.
     pub fn list_ties(&self) -> impl Iterator<Item = ArcId> {
-        static NO_TIES: std::sync::LazyLock<Ties> = std::sync::LazyLock::new(Ties::default);
-        self.ties.list_differences(&NO_TIES).map(|bit| self.format.bundles.get_arc(bit))
+        self.ties.list_bits().map(|bit| self.format.bundles.get_arc(bit))
+    }
+
+    /// Returns whether `router` ends the packets that match its route, by a `discard` rule or as the origin of an aggregate.
+    #[inline]
+    pub fn is_discarding(&self, router: RouterId) -> bool {
+        self.discards.contains(router.0)
+    }
+
+    /// Returns the routers for which [`Self::is_discarding`] holds, in ascending order.
+    pub fn list_discarding_routers(&self) -> impl Iterator<Item = RouterId> {
+        self.discards.list_bits().map(RouterId)
+    }
+
+    /// Returns the routers that discard in exactly one of the tables, whose networks must have the same routers.
+    pub fn list_discard_differences(&self, other: &Self) -> impl Iterator<Item = RouterId> {
+        self.discards.list_differences(&other.discards).map(RouterId)
     }
 
     /// Returns the arcs that are a tie in exactly one of the tables, whose networks must have the same topology.

@@ -87,7 +87,7 @@ pub(crate) struct TieUpdate {
     pub(crate) tied_lanes: LaneMask,
 }
 
-/// A set of the bits of [`Bundles`]. The last word is not zero.
+/// A set of the bits of [`Bundles`], or of routers. The last word is not zero.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Ties(Arc<[u64]>);
 
@@ -151,6 +151,10 @@ impl Ties {
             }
         }
         None
+    }
+
+    pub(crate) fn list_bits(&self) -> impl Iterator<Item = u32> {
+        (0..).zip(&*self.0).flat_map(|(index, &word)| list_word_bits(word, index))
     }
 
     /// Returns the bits that exactly one of the sets has, in ascending order.

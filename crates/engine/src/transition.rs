@@ -65,7 +65,17 @@ impl Simulation {
             (table, change_count)
         };
         let results = results.into_par_iter().enumerate().map(count_changes).collect();
-        Self::from_results(model.clone(), graph, classes, results).inherit_packet_tables(self, find_old_class)
+        // A repair that changes only weights keeps the table too.
+        let is_unaffected = |class: ClassId, table: &Arc<crate::Table>| {
+            let old = find_old_class(representatives[class.index()]).map(|class| &self.tables[class.index()]);
+            old.is_some_and(|old| Arc::ptr_eq(old, table))
+                && difference.as_ref().is_some_and(|difference| {
+                    difference.get_changed_origins(class).is_empty() && !difference.has_changed_arc(class, Some(table))
+                })
+        };
+        Self::from_results(model.clone(), graph, classes, results)
+            .with_discards(Some(old_model), is_unaffected)
+            .inherit_packet_tables(self, find_old_class)
     }
 
     /// Returns the graph of `model`. It keeps the schedule unless the registers or many routers differ.

@@ -559,3 +559,13 @@ fn a_vrp_that_both_sides_removed_is_not_replaced_by_a_new_filter() {
     let base = create_version("deny prefix in [5::/16]", "AS1,2::/16,16\n");
     assert_conflict("@", [&base, &refreshed, &create_version(filter, "AS1,4::/16,16\n")], true);
 }
+
+#[test]
+fn route_rules_merge_unless_both_sides_change_those_of_one_prefix() {
+    let template = "policy p = filter(h) {\n$1\ndeny router.a == 1\n$2\n}";
+    assert_insertions(template, ["discard router.a == 2", "discard router.b == 3"], false);
+    assert_insertions(template, ["aggregate 10.0.0.0/8 at true", "aggregate 11.0.0.0/8 at true"], false);
+    assert_insertions(template, ["aggregate 10.0.0.0/8 at router.a == 2", "aggregate 10.0.0.0/8 at true"], true);
+    let shared = "let y = router.a == 2\nlet z = false\npolicy p = filter(h) { discard y and z }";
+    assert_replacements(shared, [("a == 2", "a == 3"), ("z = false", "z = true")], true);
+}

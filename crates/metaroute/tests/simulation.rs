@@ -110,13 +110,13 @@ fn routes_csv_has_the_final_routes_of_live_routers() {
     write_file(&fixture.0, "prefixes.txt", "\u{feff}10.1.0.0/16\r\n\r\n10.1.2.3 # a host\r\n192.0.2.0/24\r\n");
     fixture.run_command(0, "simulate delay.mr --events events.txt --prefixes prefixes.txt --routes-out routes.csv");
     let expected =
-        "prefix,router,status,next_hop,path,version,address,prohibited_longer_matches,forwarding_path,other_next_hops
-10.1.0.0/16,a,prohibited,,,2,,,,
-10.1.0.0/16,c,routed,c,c,2,,,,
-10.0.0.0/8,a,routed,c,a c,2,10.1.2.3,10.1.0.0/16,a c,
-10.1.0.0/16,c,routed,c,c,2,10.1.2.3,,c,
-192.0.2.0/24,a,prohibited,,,2,,,,
-192.0.2.0/24,c,prohibited,,,2,,,,
+        "prefix,router,status,next_hop,path,version,address,prohibited_longer_matches,forwarding_path,other_next_hops,discards
+10.1.0.0/16,a,prohibited,,,2,,,,,false
+10.1.0.0/16,c,routed,c,c,2,,,,,false
+10.0.0.0/8,a,routed,c,a c,2,10.1.2.3,10.1.0.0/16,a c,,false
+10.1.0.0/16,c,routed,c,c,2,10.1.2.3,,c,,false
+192.0.2.0/24,a,prohibited,,,2,,,,,false
+192.0.2.0/24,c,prohibited,,,2,,,,,false
 ";
     assert_eq!(fixture.read_file("routes.csv"), expected);
 }

@@ -6,7 +6,10 @@ use crate::hierarchy::BoundColumns;
 use crate::interner::Interner;
 use crate::sessions::ClosedSession;
 use crate::{ArcId, BoundOverlay, Network, NetworkError, ProfileId, RouterId, normalize_unicode};
-use metaroute_policy::{ABSENT, Attribute, AttributeId, AttributeSource, Diagnostic, Domain, Program, Scope, Value};
+use metaroute_policy::{
+    ABSENT, Attribute, AttributeId, AttributeSource, Dependency, DependencyKind, Diagnostic, Domain, Program, Scope,
+    Value,
+};
 use std::{borrow::Cow, sync::Arc};
 
 /// The result of [`Network::bind`]. Every value fits its declaration.
@@ -19,6 +22,8 @@ pub struct Bindings {
     warnings: Vec<Diagnostic>,
     pub(crate) closed_sessions: Vec<ClosedSession>,
     pub(crate) overlay: Option<BoundOverlay>,
+    /// Where an attribute with [`AttributeSource::Dependency`] is 1, sorted.
+    suppressions: Arc<[(AttributeId, RouterId)]>,
 }
 
 impl Bindings {
@@ -75,6 +80,21 @@ impl Bindings {
         arcs.for_each(|arc| column[arc.index()] = 1);
         bindings.values[id] = column.into();
         bindings
+    }
+
+    /// Returns each `aggregate` or `advertise` rule, by its attribute, with each router at which it suppresses its prefixes.
+    pub fn suppressions(&self) -> &[(AttributeId, RouterId)] {
+        &self.suppressions
+    }
+
+    /// Replaces [`Self::suppressions`].
+    pub fn with_suppressions(&self, mut suppressions: Vec<(AttributeId, RouterId)>) -> Self {
+        suppressions.sort_unstable();
+        let mut values = self.values.clone();
+        for (entries, value) in [(&*self.suppressions, 0), (&suppressions, 1)] {
+            entries.iter().for_each(|&(id, router)| Arc::make_mut(&mut values[id])[router.index()] = value);
+        }
+        Self { values, suppressions: suppressions.into(), ..self.clone() }
     }
 
     /// Returns a warning for each quoted symbol, and each column of an optional attribute, that the network lacks.
@@ -157,8 +177,16 @@ impl Network {
                 }
             }
         }
+        let no_suppressions = std::cell::LazyCell::new(|| Arc::from(vec![0; self.router_count()]));
         for (id, attribute) in program.attributes.iter().enumerate() {
             match &attribute.source {
+                AttributeSource::Dependency(dependency) => {
+                    values[id] = Arc::clone(&no_suppressions);
+                    binder.warnings.extend(self.find_missing_prefix(dependency).map(|prefix| {
+                        let message = format!("the rule names {prefix}, which no router of the network originates");
+                        Diagnostic::warning(attribute.span, message)
+                    }));
+                }
                 AttributeSource::Level { hierarchy, is_height: true } => {
                     let [heights, depths] =
                         BoundColumns { network: self, program, values: &values }.compute_levels(hierarchy)?;
@@ -181,9 +209,22 @@ impl Network {
             warnings: binder.warnings,
             closed_sessions: Vec::new(),
             overlay: None,
+            suppressions: Arc::default(),
         };
         self.bind_overlay(program, &mut bindings)?;
         Ok(bindings)
+    }
+
+    /// Returns a prefix that `dependency` names, and that is no destination.
+    fn find_missing_prefix<'a>(&self, dependency: &'a Dependency) -> Option<&'a ipnet::IpNet> {
+        let probes =
+            if let DependencyKind::Advertisement { probes, .. } = &dependency.kind { &probes[..] } else { &[] };
+        dependency
+            .kind
+            .controlled_prefixes()
+            .iter()
+            .chain(probes)
+            .find(|prefix| self.find_destination(prefix).is_none())
     }
 
     /// Returns the profiles that some origination has.

@@ -91,3 +91,10 @@ impl Context for OriginContext<'_> {
         self.program.prefix_lists[list].authorizes(&self.prefix, asn)
     }
 }
+
+impl<'a> OriginContext<'a> {
+    /// Returns the context of a route test at `router`, which reads no origin attribute.
+    pub fn for_router(program: &'a Program, bindings: &'a Bindings, router: crate::RouterId, prefix: IpNet) -> Self {
+        Self { program, bindings, origination: Origination { router, profile: 0 }, prefix }
+    }
+}

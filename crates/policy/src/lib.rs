@@ -38,6 +38,7 @@ mod check;
 mod claims;
 mod compile;
 mod condition;
+mod dependency;
 mod diagnostic;
 mod ends;
 mod evaluate;
@@ -83,6 +84,7 @@ pub use claims::{ClaimQuery, Claims};
 pub use compile::{
     Analysis, CompilationPin, Policy, Reference, analyze, compile, compile_submission, compile_uncached,
 };
+pub use dependency::{DISCARD_TEST, Dependency, DependencyKind};
 pub use diagnostic::{Diagnostic, DiagnosticReport, Diagnostics, RelatedSpan, Severity};
 pub use evaluate::{Context, Prohibition};
 pub use guard_index::GuardIndex;

@@ -45,3 +45,6 @@ pub(crate) fn compute_max_expanded_size(byte_count: usize) -> usize {
 
 /// The largest `max` of `multipath`.
 pub const MAX_MULTIPATH_LINK_COUNT: u64 = 1024;
+
+/// The most `advertise` rules and prefixes of `aggregate` rules in a policy, together.
+pub const MAX_DEPENDENCY_COUNT: usize = 4096;

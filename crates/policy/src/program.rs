@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Hierarchy, MemberPattern, Overlay, PrefixList, Span};
+use crate::{Dependency, Hierarchy, MemberPattern, Overlay, PrefixList, Span};
 
 /// An integer, an index into the symbol table (enum values and symbols), or [`ABSENT`].
 pub type Value = u64;
@@ -32,6 +32,9 @@ pub struct Program {
     pub denials: Vec<Denial>,
     /// Without it, a router forwards only to the neighbor whose route it selects.
     pub multipath: Option<Multipath>,
+    /// Tests of the route that a router has selected, which read only `router`, `prefix` and `route`. One holds if any of its
+    /// rules does. [`crate::DISCARD_TEST`] comes first, unless there are none, and then those of each [`Dependency`].
+    pub route_tests: Vec<Vec<Denial>>,
 }
 
 /// A router forwards over each link whose route ties with the selected one in the first components.
@@ -122,6 +125,9 @@ pub enum AttributeSource {
     RouterIndex,
     /// The [`crate::LinkRole`] in `overlay`. `is_external` reads only `router`.
     LinkRole { overlay: Overlay, is_external: Condition },
+    /// 1 at a router where an `aggregate` or `advertise` rule suppresses its prefixes. It depends on the stable routes to other
+    /// prefixes, so a network binds it to 0 and the engine resolves it.
+    Dependency(Dependency),
 }
 
 impl Attribute {
@@ -248,7 +254,7 @@ pub enum AbsentRank {
     Worst,
 }
 
-/// A `deny` rule.
+/// A `deny` rule, or a rule of a route test.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Denial {
     pub condition: Condition,

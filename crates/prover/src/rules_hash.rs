@@ -23,7 +23,8 @@ impl Layout<'_> {
     /// Hashes all but the actions and the `deny` rules.
     pub(crate) fn hash_declarations(&self, state: &mut impl Hasher) {
         let Self { program, probes, insertions, activations } = self;
-        let Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath: _ } = program;
+        let Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath: _, route_tests: _ } =
+            program;
         (probes, insertions, activations, symbols.len(), attributes.len(), components.len()).hash(state);
         // A pattern reads the text of a community.
         symbols.iter().enumerate().filter(|(_, symbol)| symbol.contains(':')).for_each(|entry| entry.hash(state));

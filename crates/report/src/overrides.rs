@@ -44,6 +44,8 @@ pub enum FindingKind {
     UnknownName,
     /// Packets that were delivered, and now circle between routers.
     Loop,
+    /// Packets that were delivered, and that a `discard` or `aggregate` rule now ends.
+    Discard,
 }
 
 /// `FINDING [from ROUTERS] [to PREFIXES]`. It is serialized as that text.

@@ -34,6 +34,9 @@ pub struct RouteRow {
     /// With `multipath`: the neighbors other than `next_hop` that get packets, separated by spaces.
     #[serde(default)]
     pub other_next_hops: String,
+    /// Whether a `discard` or `aggregate` rule ends the packets at `router`.
+    #[serde(default)]
+    pub discards: bool,
 }
 
 /// Why a router selects its route to one destination.
@@ -48,10 +51,14 @@ pub struct Explanation {
     /// The address that was looked up. For a prefix: its first address that no longer destination contains, if any.
     #[schema(value_type = String)]
     pub forwarding_address: IpAddr,
-    /// The routers that a packet to `forwarding_address` visits. It is `router` alone if that drops the packet.
+    /// The routers that a packet to `forwarding_address` visits. It is `router` alone if that drops the packet. With
+    /// `multipath`, it follows the selected routes, unless those deliver the packet and another branch does not.
     pub forwarding_path: Vec<String>,
     /// What happens to that packet at the last of those routers.
     pub forwarding_outcome: PacketOutcome,
+    /// The `discard` or `aggregate` rule that ends the packet there, if one does.
+    #[serde(default)]
+    pub discarding_rule: Option<SourceLine>,
     /// The match at `router`, then each change of the match along `forwarding_path`; empty if the packet is dropped.
     pub forwarding_matches: Vec<ForwardingMatch>,
     /// For a lookup of anything but a destination: longer matches that are prohibited at `router`.
@@ -85,7 +92,7 @@ pub struct Explanation {
 pub enum PacketOutcome {
     /// It ends at a router of its owner, or at a covering origination that hands it to its owner outside the network.
     Delivered,
-    /// It ends at any other covering origination, such as an aggregate.
+    /// It ends at a `discard` rule, at an aggregate, or at any other covering origination.
     Discarded,
     /// It ends at a router that has no match, or at an origination of its own prefix that is not its owner's.
     Dropped,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, RouterId};
 use metaroute_policy::Policy;
 use rand::Rng;
@@ -73,6 +74,64 @@ impl RandomCase {
             let (definitions, policy) = source.rsplit_once("\npolicy ").expect("the policy is the last declaration");
             let (name, body) = policy.split_once('=').expect("a policy has a body");
             format!("{definitions}\npolicy {name} = lex(multipath({body}, max = 3){suffix})\n")
+        });
+    }
+
+    /// Wraps the policy in a `filter` with `discard`, `aggregate` and `advertise` rules, which read a component of their own.
+    pub fn add_route_rules(&mut self) {
+        let (rng, network) = (&mut self.rng, &self.network);
+        let mut prefixes = network.prefixes().to_vec();
+        prefixes.sort_by_key(|prefix| prefix.prefix_len());
+        let select_routers = |rng: &mut TestRng, probability| {
+            let routers = network.list_routers().filter(|&router| router.0 == 0 || rng.random_bool(probability));
+            format!(
+                "router.name in [{}]",
+                routers.map(|router| format!("{:?}", network.get_router_name(router))).join(", ")
+            )
+        };
+        let select_routes = |rng: &mut TestRng| {
+            let conditions = [
+                "true",
+                "route.marks has 1",
+                "not route.marks has 2",
+                "route.steps < 3",
+                "prefix in [10.0.0.0/9 le 32]",
+            ];
+            conditions[rng.random_range(0..conditions.len())]
+        };
+        let mut rules = String::new();
+        for _ in 0..rng.random_range(0..3) {
+            rules += &format!(
+                "discard {} and {} and {}\n",
+                select_routers(rng, 0.3),
+                select_routes(rng),
+                select_routes(rng)
+            );
+        }
+        // Each rule watches only prefixes that come later, so there is no cycle.
+        for (index, prefix) in prefixes.iter().enumerate().take(12) {
+            let (later, routers, routes) = (&prefixes[index + 1..], select_routers(rng, 0.6), select_routes(rng));
+            if later.iter().any(|other| prefix.contains(other)) && rng.random_bool(0.8) {
+                rules += &format!("aggregate {prefix} at {routers} from {routes}\n");
+            } else if !later.is_empty() && rng.random_bool(0.4) {
+                let (probe, links) = (later[rng.random_range(0..later.len())], select_routers(rng, 0.5));
+                let keyword = if rng.random() { "while" } else { "unless" };
+                rules += &format!("advertise {prefix} at {routers} to {links} {keyword} {probe} from {routes}\n");
+            }
+        }
+        let [origins, inserters] = [0.5, 0.2].map(|probability| select_routers(rng, probability));
+        self.edit_policy(|source| {
+            let (definitions, policy) = source.rsplit_once("\npolicy ").expect("the policy is the last declaration");
+            let (name, body) = policy.split_once('=').expect("a policy has a body");
+            format!(
+                "{definitions}
+                let marks = tags(1..2, rank = none) {{
+                  originate if {origins} then {{1}} else {{}}
+                  extend if {inserters} then insert 2 else keep
+                }}
+                let steps = distance(max = 1_000) {{ originate 0  extend add 1 }}
+                \npolicy {name} = filter(lex({body}, marks, steps)) {{\n{rules}}}\n"
+            )
         });
     }
 

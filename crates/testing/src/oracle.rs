@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 
 use metaroute_engine::{FibEntry, Selection, Totals};
 use metaroute_network::{ArcContext, ArcId, Bindings, DestinationId, Network, OriginContext, RouterId, hash_text};
-use metaroute_policy::{Program, Weight};
+use metaroute_policy::{AttributeId, Dependency, Program, Weight};
 
 use crate::list_pairs;
 
@@ -21,6 +21,8 @@ pub struct OracleRoute {
 #[derive(Clone)]
 pub struct Oracle {
     network: Network,
+    /// With the stable values of the `aggregate` and `advertise` rules.
+    bindings: Bindings,
     /// Indexed by destination, then by router.
     routes: Vec<Vec<Option<OracleRoute>>>,
     /// By arc.
@@ -36,11 +38,19 @@ impl Oracle {
     /// As [`Self::solve`], using only the arcs that are up and satisfy `is_arc_usable`.
     pub fn solve_subgraph(program: &Program, network: &Network, is_arc_usable: impl Fn(ArcId) -> bool) -> Self {
         let bindings = network.bind(program).unwrap_or_else(|error| panic!("{error}"));
-        let routes = network
-            .list_destinations()
-            .map(|destination| solve_destination(program, network, &bindings, destination, &is_arc_usable));
         let is_usable = network.list_arcs().map(|arc| network.is_arc_up(arc) && is_arc_usable(arc)).collect();
-        Self { network: network.clone(), routes: routes.collect(), is_usable }
+        let mut oracle = Self { network: network.clone(), bindings, routes: Vec::new(), is_usable };
+        for _ in 0..=program.list_dependencies().count() {
+            let solve =
+                |destination| solve_destination(program, network, &oracle.bindings, destination, &is_arc_usable);
+            oracle.routes = network.list_destinations().map(solve).collect();
+            let suppressions = oracle.list_suppressions(program);
+            if suppressions == oracle.suppressions() {
+                return oracle;
+            }
+            oracle.bindings = oracle.bindings.with_suppressions(suppressions);
+        }
+        panic!("each round must settle at least one more rule")
     }
 
     pub fn network(&self) -> &Network {
@@ -61,7 +71,7 @@ impl Oracle {
     /// For each destination, the arcs that tie with the selected arc of their receiver, by receiver and in tie-break order.
     /// Without `multipath`, those are parallel to it.
     pub fn list_ties(&self, program: &Program) -> Vec<Vec<ArcId>> {
-        let (network, bindings) = (&self.network, &self.network.bind(program).unwrap());
+        let (network, bindings) = (&self.network, &self.bindings);
         let arcs = network.list_routers().flat_map(|router| network.get_incoming_arcs(router)).copied();
         let is_tie = |arc: ArcId, destination| {
             let [route, offered] =
@@ -74,6 +84,48 @@ impl Oracle {
         network.list_destinations().map(|id| arcs.clone().filter_map(|arc| is_tie(arc, id)).collect()).collect()
     }
 
+    /// Whether a `discard` or `aggregate` rule ends the packets of the route.
+    pub fn is_discarding(&self, program: &Program, router: RouterId, destination: DestinationId) -> bool {
+        let prefix = self.network.get_prefix(destination);
+        let context = OriginContext::for_router(program, &self.bindings, router, prefix);
+        let route = self.get_route(router, destination);
+        route
+            .is_some_and(|route| program.find_discard((prefix, &route.weight, route.arc.is_none()), &context).is_some())
+    }
+
+    /// Where the `aggregate` and `advertise` rules suppress their prefixes.
+    pub fn suppressions(&self) -> &[(AttributeId, RouterId)] {
+        self.bindings.suppressions()
+    }
+
+    /// Evaluates each `aggregate` and `advertise` rule at each live router, on all of its routes.
+    fn list_suppressions(&self, program: &Program) -> Vec<(AttributeId, RouterId)> {
+        let network = &self.network;
+        let is_suppressed = |&((_, rule), router): &((AttributeId, &Dependency), RouterId)| {
+            let passes_test = |test, prefix, weight| {
+                program
+                    .run_route_test(test, weight, &OriginContext::for_router(program, &self.bindings, router, prefix))
+                    .is_some()
+            };
+            let has_route = network.list_destinations().any(|destination| {
+                let (prefix, route) = (network.get_prefix(destination), self.get_route(router, destination));
+                rule.kind.watches_prefix(&prefix)
+                    && route.is_some_and(|route| passes_test(rule.route_test(), prefix, &route.weight))
+            });
+            let is_origin = |prefix| {
+                network
+                    .find_destination(prefix)
+                    .is_some_and(|id| network.get_originations(id).iter().any(|own| own.router == router))
+            };
+            network.is_router_live(router)
+                && (!rule.kind.is_aggregate() || rule.kind.controlled_prefixes().iter().all(is_origin))
+                && passes_test(rule.router_test(), Default::default(), const { &Weight(Vec::new()) })
+                && has_route != rule.kind.needs_route()
+        };
+        let pairs = itertools::iproduct!(program.list_dependencies(), network.list_routers());
+        pairs.filter(is_suppressed).map(|((id, _), router)| (id, router)).collect()
+    }
+
     /// Returns, for each router, its entry for each destination.
     pub fn list_fib_entries(&self, program: &Program) -> Vec<Vec<FibEntry>> {
         let network = &self.network;
@@ -82,7 +134,9 @@ impl Oracle {
             let branches = ties.iter().flat_map(|(ties, max_count)| {
                 ties[destination.index()].iter().filter(|&&arc| network.get_receiver(arc) == router).take(*max_count)
             });
-            FibEntry { selection: self.get_selection(router, destination), branches: branches.copied().collect() }
+            let is_discard = self.is_discarding(program, router, destination);
+            let branches = branches.copied().filter(|_| !is_discard).collect();
+            FibEntry { selection: self.get_selection(router, destination), branches, is_discard }
         };
         let list_entries = |router| network.list_destinations().map(|id| create_entry(router, id)).collect();
         network.list_routers().map(list_entries).collect()

@@ -217,6 +217,7 @@ impl<'a> Binder<'a> {
             }
             Rule::Reachable => (vec![Test::Reachable { is_expected: true }], None),
             Rule::Unreachable => (vec![Test::Reachable { is_expected: false }], None),
+            Rule::Discarded => (vec![Test::Discarded], None),
             Rule::Origin(selector) => (vec![Test::Origin(self.select_routers(selector, VersionRule::Both).0)], None),
             Rule::Prohibited => (vec![Test::Prohibited, Test::UnreachableWithoutRoute], None),
             Rule::OnlyChange(selector) => {

@@ -9,7 +9,7 @@ use super::transit::Avoidance;
 use crate::forwarding::{Forwarding, Owners, PathForest};
 use fixedbitset::FixedBitSet;
 use ipnet::IpNet;
-use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_network::{DestinationId, RouterId};
 use metaroute_policy::PrefixList;
 use metaroute_selector::ColumnTypes;
 use metaroute_selector::PrefixTree;
@@ -65,6 +65,7 @@ pub(super) enum Test {
     Reachable {
         is_expected: bool,
     },
+    Discarded,
     /// Whether the packets may end at an origination of each router.
     Origin(Arc<[bool]>),
     Prohibited,
@@ -164,7 +165,12 @@ impl Check {
     }
 
     /// `forest` must hold the values of the check's measure, if it has one.
-    fn list_violations(&self, network: &Network, forest: &mut PathForest, routers: &[RouterId]) -> Vec<Violation> {
+    fn list_violations(
+        &self,
+        forwarding: &Forwarding,
+        forest: &mut PathForest,
+        routers: &[RouterId],
+    ) -> Vec<Violation> {
         let intersection: Vec<_>;
         let candidates = match self.list_candidates(routers) {
             candidates if candidates.len() > 8 * self.routers.len() => {
@@ -178,6 +184,9 @@ impl Check {
             Test::Reachable { is_expected: false } => {
                 self.filter_routers(candidates, |id| forest.is_partly_delivered(id))
             }
+            Test::Discarded => self.filter_routers(candidates, |id| {
+                !forest.ends_only_at(id, |end| forwarding.find_outcome(end) == crate::PacketOutcome::Discarded)
+            }),
             Test::Origin(is_allowed) => self.filter_routers(candidates, |id| {
                 forest.list_endpoints(id).any(|endpoint| !is_allowed[endpoint.index()])
             }),
@@ -195,7 +204,7 @@ impl Check {
             }
             Test::Avoid(set) => {
                 let has_all_routers = routers.len() == self.is_router_checked.len();
-                self.filter_routers(&set.list_crossing_routers(network, forest, candidates), |id| {
+                self.filter_routers(&set.list_crossing_routers(forwarding.network, forest, candidates), |id| {
                     has_all_routers || routers.binary_search(&id).is_ok()
                 })
             }
@@ -272,7 +281,7 @@ impl Checks {
         let mut add_result =
             |index, violations: Vec<Violation>| results.extend((!violations.is_empty()).then_some((index, violations)));
         for &index in self.unmeasured_indexes.iter().filter(|&&index| is_selected(index)) {
-            let violations = self.items[index].list_violations(forwarding.network, forest, routers);
+            let violations = self.items[index].list_violations(forwarding, forest, routers);
             if let Test::Avoid(set) = &self.items[index].test
                 && !violations.is_empty()
                 && is_selected(index + 1)
@@ -302,7 +311,7 @@ impl Checks {
                 }
                 margin = margin.min(limit.checked_sub(highest));
                 for &(_, index) in bounds.take_while(|&&(limit, _)| limit < highest) {
-                    add_result(index, self.items[index].list_violations(forwarding.network, forest, routers));
+                    add_result(index, self.items[index].list_violations(forwarding, forest, routers));
                 }
             }
             margins.push(margin);

@@ -10,7 +10,8 @@ impl Checks {
     /// Returns a path from `router` that violates the check at `index`, if any does.
     pub(crate) fn trace_violation(&self, index: usize, forwarding: &Forwarding, router: RouterId) -> Option<Path> {
         let check = &self.items[index];
-        if !forwarding.is_multipath() || (!check.judges_packets && forwarding.trace_path(router, false).is_none()) {
+        let follows_route = !forwarding.is_multipath() && !forwarding.model.may_discard();
+        if follows_route || (!check.judges_packets && forwarding.trace_path(router, false).is_none()) {
             return forwarding.trace_path(router, check.judges_packets);
         }
         let find_path_to = |is_violation: &dyn Fn(RouterId) -> bool| {
@@ -21,6 +22,9 @@ impl Checks {
         match (&check.test, bounded.or(increased)) {
             (_, Some(measure_index)) => self.trace_worst_path(measure_index, forwarding, router),
             (Test::Origin(is_allowed), _) => find_path_to(&|end| !is_allowed[end.index()]),
+            (Test::Discarded, _) => {
+                find_path_to(&|end| forwarding.find_outcome(end) != crate::PacketOutcome::Discarded)
+            }
             (Test::Avoid(set), _) => set.trace_crossing_path(forwarding, router),
             (Test::Unavoidable, _) => self.trace_violation(index - 1, forwarding, router),
             _ if check.forbids_delivery() => find_path_to(&|end| forwarding.delivers_at(end)),

@@ -140,6 +140,19 @@ impl<'a> LaneChecker<'a> {
                 Test::Prohibited => check.select_lanes(&mut routers, |id| lanes & paths.routers[id].routed),
                 Test::UnreachableWithoutRoute => check
                     .select_lanes(&mut routers, |id| lanes & masks[id].partly_delivered & !paths.routers[id].routed),
+                Test::Discarded => {
+                    let list_other_lanes = |&(router, ends): &(RouterId, LaneMask)| {
+                        let is_other =
+                            |&lane: &usize| forwardings[lane].find_outcome(router) != crate::PacketOutcome::Discarded;
+                        (
+                            router,
+                            metaroute_engine::iterate_lanes(lanes & ends).filter(is_other).map(|lane| 1 << lane).sum(),
+                        )
+                    };
+                    routers.splice(.., paths.roots.iter().map(list_other_lanes));
+                    paths.add_subtrees(&mut routers, None);
+                    check.retain_lanes(&mut routers, lanes);
+                }
                 Test::Origin(is_allowed) => {
                     let others = origins.iter().filter(|&&(router, _)| !is_allowed[router.index()]);
                     routers.splice(.., others.map(|&(router, originated)| (router, lanes & originated)));

@@ -100,6 +100,8 @@ enum Rule {
     ValleyFree,
     /// Only the routes to these prefixes differ from those of the base.
     OnlyChange(PrefixSelector),
+    /// Packets are discarded.
+    Discarded,
 }
 
 /// A factor on a decimal limit, so that the rounding of `f64` does not put an equal value over it.

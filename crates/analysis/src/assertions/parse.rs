@@ -6,7 +6,7 @@ use itertools::Itertools;
 use metaroute_report::abbreviate_text;
 use metaroute_selector::{Clauses, parse_clauses};
 
-const USAGE: &str = "expected `reachable`, `unreachable`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
+const USAGE: &str = "expected `reachable`, `unreachable`, `discarded`, `origin ROUTERS`, `avoid ROUTERS`, `max COLUMN NUMBER`, \
     `max-increase COLUMN NUMBER`, `max utilization NUMBER%`, `max routes NUMBER`, `survives KINDS`, `prohibited`, \
     `valley-free`, `only-change PREFIXES`, `never receive|send CONDITION` or `allow FINDING`, \
     then optionally `from ROUTERS` and `to PREFIXES`";
@@ -17,6 +17,7 @@ pub(super) fn parse_assertion(line: u32, text: &str) -> Result<Assertion, String
     let rule = match (name.as_str(), &arguments[..]) {
         ("reachable", []) => Rule::Reachable,
         ("unreachable", []) => Rule::Unreachable,
+        ("discarded", []) => Rule::Discarded,
         ("origin", _) => Rule::Origin(arguments.join(" ").parse()?),
         ("avoid", _) => Rule::Avoid(arguments.join(" ").parse()?),
         ("max", [column, limit]) if column.eq_ignore_ascii_case("utilization") && limit.contains(['%', '.']) => {

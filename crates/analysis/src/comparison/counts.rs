@@ -19,6 +19,8 @@ pub(super) struct PathCounts {
     pub(super) dropped: FindingCounter,
     /// The same for packets that loop, which `dropped` omits.
     pub(super) looping: FindingCounter,
+    /// The pairs whose packets were delivered, and now end at a `discard` rule or an aggregate.
+    pub(super) discarded: FindingCounter,
     pub(super) diverted: FindingCounter,
     pub(super) reassigned: Reassignments,
     pub(super) base_leak_count: u64,
@@ -33,6 +35,7 @@ impl PathCounts {
         self.lost.merge(other.lost);
         self.dropped.merge(other.dropped);
         self.looping.merge(other.looping);
+        self.discarded.merge(other.discarded);
         self.diverted.merge(other.diverted);
         self.reassigned.merge(other.reassigned);
         self.base_leak_count += other.base_leak_count;

@@ -130,6 +130,7 @@ impl ComparisonOutput {
             lost,
             dropped,
             looping,
+            discarded,
             mut diverted,
             reassigned,
             base_leak_count,
@@ -149,6 +150,9 @@ impl ComparisonOutput {
             }),
             looping.list_findings(Subject::LoopingPackets, |count| {
                 format!("the change makes the packets of {} loop", format_pairs(count))
+            }),
+            discarded.list_findings(Subject::DiscardedPackets, |count| {
+                format!("the change discards the packets of {}", format_pairs(count))
             }),
             diverted.list_findings(Subject::DivertedPackets, |count| {
                 format!("the change diverts the packets of {} to another owner", format_pairs(count))

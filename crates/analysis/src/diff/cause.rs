@@ -35,6 +35,8 @@ enum Cause {
     OtherPacketPath,
     /// Both sides permit a branch, and this one does not use it.
     MissingBranch(usize),
+    /// Only this side discards the packets, by this rule.
+    Discarded(usize, Span),
     Unknown,
 }
 
@@ -147,7 +149,10 @@ impl CauseFinder {
         if self.match_router(NEW, router).is_none() {
             return Some(Cause::NewRouter);
         }
-        if let Some(side) = trace.branch_side {
+        if let Some(side) = trace.discard_side {
+            let span = self.evaluators[side].find_discard(destinations[side], trace.steps[0][side].as_ref()?)?;
+            return Some(Cause::Discarded(side, span));
+        } else if let Some(side) = trace.branch_side {
             let weight = self.evaluate_other_path(1 - side, destinations[1 - side], trace.steps[0][side].as_ref()?);
             return Some(weight.err().unwrap_or(Cause::MissingBranch(1 - side)));
         }
@@ -156,7 +161,19 @@ impl CauseFinder {
         if trace.packet_paths.is_some() && old_names == names {
             return Some(Cause::OtherPacketPath);
         }
-        trace.steps.iter().find_map(|paths| self.find_direct_cause(destinations, paths))
+        trace
+            .steps
+            .iter()
+            .find_map(|paths| self.find_direct_cause(destinations, paths))
+            .or_else(|| self.find_suppression(destinations, trace))
+    }
+
+    /// Finds a rule that can suppress a path at a router that has it on one side, and no route on the other.
+    fn find_suppression(&self, destinations: [DestinationId; 2], trace: &ChangeTrace) -> Option<Cause> {
+        trace.steps.iter().rev().flat_map(|paths| [(paths, NEW), (paths, OLD)]).find_map(|(paths, side)| {
+            let path = self.match_path(1 - side, paths[1 - side].as_ref()?)?;
+            Some(Cause::Prohibited(side, self.evaluators[side].find_dependency(destinations[side], &path)?))
+        })
     }
 
     fn match_router(&self, side: usize, router: RouterId) -> Option<RouterId> {
@@ -236,6 +253,8 @@ fn describe_cause(cause: Cause, [base, changed]: &[Arc<PathEvaluator>; 2]) -> St
         Cause::Ranked(component) => {
             format!("ranked by component {}", changed.policy.program.components[component].name)
         }
+        Cause::Discarded(NEW, span) => format!("discarded by {}", changed.locate_source(span)),
+        Cause::Discarded(_, span) => format!("no longer discarded by the base policy's {}", base.locate_source(span)),
         Cause::Tied => "the paths now tie, and the tie-break decides".into(),
         Cause::MissingBranch(NEW) => "the old path is no longer a branch of `multipath`".into(),
         Cause::MissingBranch(_) => "the new path ties, and is now a branch of `multipath`".into(),

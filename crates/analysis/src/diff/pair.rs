@@ -83,8 +83,9 @@ impl<'a> SimulationPair<'a> {
         }
     }
 
-    /// Appends the routers of the changed network whose ties or dead ends differ between `tables`. One may repeat.
+    /// Appends the routers of the changed network whose ties, discards or dead ends differ between `tables`. One may repeat.
     pub(crate) fn append_rebalanced_routers(&self, tables: [&Table; 2], routers: &mut Vec<RouterId>) {
+        self.append_discard_changes(tables, routers);
         if self.has_same_ids {
             routers.extend(tables[OLD].list_dead_end_differences(tables[NEW]));
             return routers
@@ -99,6 +100,18 @@ impl<'a> SimulationPair<'a> {
                 .chain(tables[side].dead_ends().iter().map(|end| end.router))
         });
         routers.extend(old_routers.filter_map(|router| self.match_router(OLD, router)).chain(new_routers));
+    }
+
+    /// Appends the routers of the changed network that discard in only one of `tables`.
+    fn append_discard_changes(&self, tables: [&Table; 2], routers: &mut Vec<RouterId>) {
+        if self.has_same_ids {
+            return routers.extend(tables[OLD].list_discard_differences(tables[NEW]));
+        }
+        let old_routers = tables[OLD].list_discarding_routers().filter_map(|router| self.match_router(OLD, router));
+        let was_discarding =
+            |&router: &RouterId| self.match_router(NEW, router).is_some_and(|old| tables[OLD].is_discarding(old));
+        routers.extend(old_routers.filter(|&router| !tables[NEW].is_discarding(router)));
+        routers.extend(tables[NEW].list_discarding_routers().filter(|router| !was_discarding(router)));
     }
 
     /// Returns [`TableView::list_branch_arcs`] of one router on each side.
@@ -121,14 +134,16 @@ impl<'a> SimulationPair<'a> {
         })
     }
 
-    /// Returns the routers of the changed network that select the same neighbor in both `tables`, but have other next hops.
+    /// Returns the routers of the changed network that select the same neighbor in both `tables`, but have other next hops
+    /// or discard in only one.
     pub(super) fn list_rebranched_routers(&self, tables: [&Table; 2]) -> Vec<RouterId> {
         let mut routers = Vec::new();
         if self.simulations.iter().all(|simulation| simulation.model().multipath().is_none()) {
-            return routers;
+            self.append_discard_changes(tables, &mut routers);
         } else if self.has_same_multipath {
             self.append_rebalanced_routers(tables, &mut routers);
         } else {
+            self.append_discard_changes(tables, &mut routers);
             let list_receivers =
                 |side: usize| tables[side].list_ties().map(move |arc| self.networks[side].get_receiver(arc));
             routers.extend(list_receivers(OLD).filter_map(|id| self.match_router(OLD, id)).chain(list_receivers(NEW)));
@@ -140,7 +155,8 @@ impl<'a> SimulationPair<'a> {
                 let (ids, selections) =
                     ([Some(old), Some(router)], [tables[OLD].get_selection(old), tables[NEW].get_selection(router)]);
                 self.classify_change(ids, selections).is_none()
-                    && self.find_changed_branch(&self.list_branch_arcs(tables, ids)).is_some()
+                    && (tables[OLD].is_discarding(old) != tables[NEW].is_discarding(router)
+                        || self.find_changed_branch(&self.list_branch_arcs(tables, ids)).is_some())
             })
         });
         routers

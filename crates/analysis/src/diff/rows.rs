@@ -34,6 +34,8 @@ struct Row {
     next_hops: [RouterId; 2],
     /// The further next hops of `multipath`, unless neither side has any.
     branches: Option<Box<[Vec<RouterId>; 2]>>,
+    /// By side: whether the router discards the packets.
+    discards: [bool; 2],
 }
 
 /// Returns whether each router passes `filter`.
@@ -66,7 +68,8 @@ impl DiffRows {
                     let list_senders = |side: usize| arcs[side].iter().map(|&arc| network.get_sender(arc)).collect();
                     let branches =
                         arcs.iter().any(|arcs| !arcs.is_empty()).then(|| [OLD, NEW].map(list_senders).into());
-                    rows.push(Row { router, kind, next_hops, branches });
+                    let discards = [tables.old, tables.new].map(|table| table.is_discarding(router));
+                    rows.push(Row { router, kind, next_hops, branches, discards });
                 }
             };
             tables.for_each_change(|change| add_row(change.router, change.kind));
@@ -127,10 +130,11 @@ struct LineSuffixes {
 fn encode_line_suffixes(rows: &[Row], network: &Network) -> io::Result<LineSuffixes> {
     let get_cell = |router| escape_formula(network.get_router_name(router));
     let mut writer = csv::Writer::from_writer(Vec::new());
-    for &Row { router, kind, next_hops, ref branches } in rows {
+    for &Row { router, kind, next_hops, ref branches, discards } in rows {
         let [old, new] =
             [(OLD, ChangeKind::Gained), (NEW, ChangeKind::Lost)].map(|(side, missing_kind)| match branches {
                 _ if kind == missing_kind => "".into(),
+                _ if discards[side] => "(discard)".into(),
                 None => get_cell(next_hops[side]),
                 Some(branches) => {
                     std::iter::once(&next_hops[side]).chain(&branches[side]).map(|&id| get_cell(id)).join(" ").into()

@@ -21,6 +21,8 @@ pub(crate) struct ChangeTrace {
     pub(super) packet_paths: Option<[Option<Path>; 2]>,
     /// If the router selects the same neighbor: the side whose path in the only step is a branch that the other lacks.
     pub(super) branch_side: Option<usize>,
+    /// If the router selects the same neighbor: the only side on which it discards.
+    pub(super) discard_side: Option<usize>,
 }
 
 pub(crate) struct ChangeTracer<'a> {
@@ -44,7 +46,11 @@ impl ChangeTracer<'_> {
     pub(crate) fn trace_packets(&self, prefix: IpNet, router: RouterId) -> Option<ChangeTrace> {
         let mut matches = std::iter::successors(Some(prefix), IpNet::supernet).map(|prefix| self.find_routes(prefix));
         matches
-            .find(|routes| routes.has_changed(router) || routes.find_changed_branch(router).is_some())
+            .find(|routes| {
+                routes.has_changed(router)
+                    || routes.find_changed_branch(router).is_some()
+                    || routes.find_discard_side(router).is_some()
+            })
             .map(|routes| routes.trace_change(router))
     }
 }
@@ -89,9 +95,16 @@ impl Routes<'_> {
         self.pair.find_changed_branch(&self.pair.list_branch_arcs(tables, ids))
     }
 
+    fn find_discard_side(&self, router: RouterId) -> Option<usize> {
+        let ids = [self.pair.match_router(NEW, router)?, router];
+        let [old, new] = [OLD, NEW].map(|side| self.tables[side].is_some_and(|table| table.is_discarding(ids[side])));
+        (old != new && !self.has_changed(router)).then_some(if new { NEW } else { OLD })
+    }
+
     /// Each step continues at the changed router that is nearest to the origin.
     fn trace_change(&self, router: RouterId) -> ChangeTrace {
-        let branch = self.find_changed_branch(router);
+        let discard_side = self.find_discard_side(router);
+        let branch = self.find_changed_branch(router).filter(|_| discard_side.is_none());
         let (mut visited, mut steps, mut next) = (Vec::new(), Vec::new(), Some(router));
         while let Some(router) = next.filter(|_| steps.len() < MAX_STEP_COUNT) {
             visited.push(router);
@@ -115,6 +128,12 @@ impl Routes<'_> {
         }
         let has_sessions = self.pair.networks.iter().any(|network| network.has_sessions_file());
         let packet_paths = has_sessions.then(|| self.trace_packet_paths(router));
-        ChangeTrace { prefix: self.prefix, steps, packet_paths, branch_side: branch.map(|(side, _)| side) }
+        ChangeTrace {
+            prefix: self.prefix,
+            steps,
+            discard_side,
+            packet_paths,
+            branch_side: branch.map(|(side, _)| side),
+        }
     }
 }

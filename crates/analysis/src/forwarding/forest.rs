@@ -307,7 +307,7 @@ impl PathForest {
             });
         }
         let overridden = forwarding.tables.iter().flat_map(|view| view.overrides).map(|&(router, _)| router);
-        for router in overridden.chain(decoder.hubs.iter().copied()) {
+        for router in overridden.chain(decoder.hubs.iter().copied()).chain(forwarding.list_discarding_routers()) {
             let (selection, has_route) = forwarding.find_match(router);
             self.has_route[router.index()] = has_route;
             self.edges[router.index()] = Edge::new(network, router, selection);
@@ -326,6 +326,12 @@ impl PathForest {
         Some(self.endpoints[router.index()])
             .filter(|&endpoint| endpoint < NO_MATCH)
             .map(|endpoint| RouterId(endpoint.0 & !DROPPED_BIT))
+    }
+
+    /// Returns whether each branch from a loaded router ends at a router that `is_accepted`, rather than without a match.
+    pub(crate) fn ends_only_at(&self, router: RouterId, is_accepted: impl Fn(RouterId) -> bool) -> bool {
+        self.get_endpoint_set(router).iter().all(|&endpoint| endpoint < NO_MATCH)
+            && self.list_endpoints(router).all(is_accepted)
     }
 
     pub(crate) fn list_loaded_routers(&self) -> &[RouterId] {

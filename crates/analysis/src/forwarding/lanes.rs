@@ -66,7 +66,7 @@ pub(crate) struct LaneStep {
 pub(crate) struct LaneMatch {
     /// In tie-break order. Without `multipath` it has only the selected arc.
     arcs: Members,
-    is_originated: bool,
+    pub(crate) is_originated: bool,
     has_route: bool,
 }
 
@@ -207,6 +207,11 @@ impl<'a> LanePaths<'a> {
                         LaneMask::from(tie_count < max_tie_count) << lane;
                     tie_count += 1;
                 });
+            }
+        }
+        for (lane, forwarding) in forwardings.iter().enumerate() {
+            for router in forwarding.list_discarding_routers() {
+                self.set_match(router, lane, &LaneMatch::new(forwarding, router));
             }
         }
     }

@@ -25,12 +25,22 @@ pub(crate) struct TableView<'a> {
     pub(crate) changed_ties: &'a [ArcId],
     /// The routers that are a dead end either here or in `table`.
     pub(crate) changed_dead_ends: &'a [RouterId],
+    /// The routers that discard either here or in `table`, sorted.
+    pub(crate) changed_discards: &'a [RouterId],
 }
 
 impl<'a> TableView<'a> {
     /// Returns a view that has only routes, and no origins.
     pub(crate) fn from_table(table: &'a Table) -> Self {
-        Self { table, origins: &[], is_default_route: false, overrides: &[], changed_ties: &[], changed_dead_ends: &[] }
+        Self {
+            table,
+            origins: &[],
+            is_default_route: false,
+            overrides: &[],
+            changed_ties: &[],
+            changed_dead_ends: &[],
+            changed_discards: &[],
+        }
     }
 
     #[inline]
@@ -39,6 +49,12 @@ impl<'a> TableView<'a> {
             Ok(index) => self.overrides[index].1,
             Err(_) => self.table.get_selection(router),
         }
+    }
+
+    /// Returns whether `router` ends the packets that match its route.
+    #[inline]
+    pub(crate) fn is_discarding(&self, router: RouterId) -> bool {
+        self.table.is_discarding(router) != self.changed_discards.binary_search(&router).is_ok()
     }
 
     /// Returns the `selected` arc of a router, and those of its ties that the router uses.
@@ -67,6 +83,9 @@ impl<'a> TableView<'a> {
         let (Some(_), Selection::Learned(selected)) = (model.multipath(), self.get_selection(router)) else {
             return Members::new();
         };
+        if self.is_discarding(router) {
+            return Members::new();
+        }
         let get_sender = |arc: &ArcId| model.network().get_sender(*arc);
         let arcs =
             self.list_hop_arcs(model, selected).into_iter().filter(|arc| get_sender(arc) != get_sender(&selected));
@@ -96,13 +115,15 @@ pub(crate) struct Forwarding<'a> {
 }
 
 impl Forwarding<'_> {
-    /// Returns the selection by which `router` forwards, and whether that is a route to the prefix itself.
+    /// Returns the selection by which `router` forwards, and whether that is a route to the prefix itself. Packets end at a
+    /// router that discards them, as at an origination.
     #[inline]
     pub(crate) fn find_match(&self, router: RouterId) -> (Selection, bool) {
         let mut has_route = self.is_destination;
         for view in &self.tables {
             match view.get_selection(router) {
                 Selection::Prohibited => has_route = false,
+                _ if view.is_discarding(router) => return (Selection::Originated, has_route),
                 selection => return (selection, has_route),
             }
         }
@@ -136,6 +157,21 @@ impl Forwarding<'_> {
         arcs.map(|arc| self.network.get_receiver(arc)).dedup()
     }
 
+    /// Returns at least the routers that discard the packets by a rule. One may repeat.
+    pub(crate) fn list_discarding_routers(&self) -> impl Iterator<Item = RouterId> {
+        self.tables
+            .iter()
+            .flat_map(|view| view.table.list_discarding_routers().chain(view.changed_discards.iter().copied()))
+    }
+
+    /// Returns whether a `discard` or `aggregate` rule ends the packets at `router`.
+    #[inline]
+    pub(crate) fn discards_by_rule(&self, router: RouterId) -> bool {
+        let is_match = |view: &&TableView| view.get_selection(router) != Selection::Prohibited;
+        self.tables.iter().any(|view| view.is_discarding(router))
+            && self.tables.iter().find(is_match).is_some_and(|view| view.is_discarding(router))
+    }
+
     fn list_tied_arcs(&self, receiver: RouterId, selected: ArcId) -> Members {
         let (last, longer) = self.tables.split_last().expect("a table matches");
         let view = longer.iter().find(|view| view.get_selection(receiver) != Selection::Prohibited).unwrap_or(last);
@@ -166,6 +202,11 @@ impl Forwarding<'_> {
     /// Returns [`TableView::list_branch_arcs`] for the routes to the prefix itself.
     pub(crate) fn list_branch_arcs(&self, router: RouterId) -> Members {
         if self.is_destination { self.tables[0].list_branch_arcs(self.model, router) } else { Members::new() }
+    }
+
+    /// Returns whether `router` has a route to the prefix itself, and discards its packets.
+    pub(crate) fn discards_route(&self, router: RouterId) -> bool {
+        self.is_destination && self.tables[0].is_discarding(router)
     }
 
     /// Returns the selection of `router` for the prefix itself.
@@ -220,6 +261,9 @@ impl Forwarding<'_> {
     /// Returns the outcome of the packets that end at `endpoint`.
     #[inline]
     pub(crate) fn find_outcome(&self, endpoint: RouterId) -> PacketOutcome {
+        if self.discards_by_rule(endpoint) {
+            return PacketOutcome::Discarded;
+        }
         self.find_origination(endpoint)
             .map_or(PacketOutcome::Dropped, |(index, origin)| origin.find_outcome(index > 0, self.owner))
     }

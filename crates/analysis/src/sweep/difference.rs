@@ -37,6 +37,7 @@ impl IntactDifference {
             for (view, base_view) in forwardings[CHANGE].tables.iter().zip_eq(&forwardings[BASE].tables) {
                 view.table.for_each_differing_router(base_view.table, |router| heads.push(router));
                 heads.extend(view.table.list_dead_end_differences(base_view.table));
+                heads.extend(view.table.list_discard_differences(base_view.table));
                 heads.extend(view.table.list_tie_differences(base_view.table).map(|arc| network.get_receiver(arc)));
             }
             let mut routers = Vec::new();

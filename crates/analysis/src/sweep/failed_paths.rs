@@ -32,7 +32,8 @@ impl<'a> FailedPaths<'a> {
             let forwarding = side.get_forwarding(class);
             for router in side.list_changed_routers(class) {
                 let (old, new) = (self.paths.get_match(router, lane), LaneMatch::new(&forwarding, router));
-                if old != new {
+                // Packets that end at a router on both sides may still have another outcome.
+                if old != new || new.is_originated {
                     self.paths.set_match(router, lane, &new);
                     self.undo_log.push((router, lane, old));
                     self.affected_routers.push((router, 1 << lane));

@@ -30,18 +30,21 @@ pub(super) struct TableEffect {
     ties: Vec<ArcId>,
     /// The same for dead ends. `selections` has them too.
     dead_ends: Vec<RouterId>,
+    /// The routers that start or cease to discard, sorted.
+    discards: Vec<RouterId>,
 }
 
 impl TableEffect {
     #[inline]
     fn is_empty(&self) -> bool {
-        self.selections.is_empty() && self.ties.is_empty()
+        self.selections.is_empty() && self.ties.is_empty() && self.discards.is_empty()
     }
 
     fn clear(&mut self) {
         self.selections.clear();
         self.ties.clear();
         self.dead_ends.clear();
+        self.discards.clear();
     }
 }
 
@@ -99,6 +102,11 @@ impl<'a> FailedSide<'a> {
                 changed_tables.extend(effects[index].is_empty().then_some(index));
                 effects[index].ties.push(arc);
             });
+            sweeper.for_each_discard_change(failure_index, |router, class| {
+                let index = offset + class.index();
+                changed_tables.extend(effects[index].is_empty().then_some(index));
+                effects[index].discards.push(router);
+            });
         }
         !changed_tables.is_empty()
     }
@@ -136,6 +144,7 @@ impl<'a> FailedSide<'a> {
     #[inline]
     pub(super) fn list_changed_routers(&self, class: PacketClassId) -> impl Iterator<Item = RouterId> {
         let routers = self.list_effects(class).flat_map(|effect| &effect.selections).map(|&(router, _)| router);
+        let routers = routers.chain(self.list_effects(class).flat_map(|effect| &effect.discards).copied());
         routers.chain(self.list_changed_ties(class).map(|arc| self.intact.network().get_receiver(arc)))
     }
 
@@ -155,7 +164,9 @@ impl<'a> FailedSide<'a> {
         let is_multipath = self.intact.classes.simulations[0].model().multipath().is_some();
         let ties = if is_multipath { &self.effects[self.intact.get_table_index(class) as usize].ties[..] } else { &[] };
         let receivers = ties.iter().map(|&arc| self.intact.network().get_receiver(arc));
-        let live_receivers = receivers.filter(|router| self.failure.routers.binary_search(router).is_err());
+        let discards = self.effects[self.intact.get_table_index(class) as usize].discards.iter().copied();
+        let live_receivers =
+            receivers.merge(discards).filter(|router| self.failure.routers.binary_search(router).is_err());
         self.list_changes(class).map(|(router, _)| router).merge(live_receivers).dedup()
     }
 
@@ -166,8 +177,9 @@ impl<'a> FailedSide<'a> {
     pub(super) fn get_forwarding(&self, class: PacketClassId) -> Forwarding<'_> {
         let mut forwarding = self.intact.get_forwarding(class);
         for (view, index) in forwarding.tables.iter_mut().zip(self.intact.classes.list_table_indexes(Some(class))) {
-            let TableEffect { selections, ties, dead_ends } = &self.effects[index as usize];
+            let TableEffect { selections, ties, dead_ends, discards } = &self.effects[index as usize];
             (view.overrides, view.changed_ties, view.changed_dead_ends) = (selections, ties, dead_ends);
+            view.changed_discards = discards;
         }
         forwarding
     }

@@ -48,11 +48,15 @@ pub(super) fn count_losses(sides: &[FailedSide], group: &Group, output: &mut Fai
     }
 }
 
-/// Returns the neighbor whose route `router` selects, or itself for an origination, then its other next hops.
+/// Returns the neighbor whose route `router` selects, or itself for an origination, then its other next hops. One that
+/// discards is its own other next hop.
 #[inline]
 fn list_next_hops(forwarding: &Forwarding, router: RouterId) -> impl Iterator<Item = RouterId> {
     let branches = forwarding.list_branch_arcs(router).into_iter().map(|arc| forwarding.network.get_sender(arc));
-    get_next_hop(forwarding.network, router, forwarding.get_route(router)).into_iter().chain(branches)
+    get_next_hop(forwarding.network, router, forwarding.get_route(router))
+        .into_iter()
+        .chain(branches)
+        .chain(forwarding.discards_route(router).then_some(router))
 }
 
 /// Counts the routes that have other next hops than with no failure.

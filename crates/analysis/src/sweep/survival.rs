@@ -165,7 +165,8 @@ impl<'a> SurvivalChecker<'a> {
 
     /// Returns them in the order of the cases.
     fn list_stops(&self, side: &mut FailedSide, batch: &[Group]) -> Vec<Stop> {
-        let tracked = batch.iter().filter(|group| !self.delivers_exactly_by_route(group));
+        let may_discard = side.intact.classes.simulations[0].model().may_discard();
+        let tracked = batch.iter().filter(|group| may_discard || !self.delivers_exactly_by_route(group));
         let (mut tracker, mut stops) = (PathTracker::new(side.intact, tracked.map(|group| group.class)), Vec::new());
         for case_index in 0..self.cases.len() {
             poll_cancellation();

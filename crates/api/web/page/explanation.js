@@ -38,13 +38,16 @@ const listMissingParts = (path, { routers, links }) => [
 ];
 
 /** Returns a card if packets leave the route's path or are not delivered. @param {Explanation} explanation */
-function createForwarding({ path, forwarding_address, forwarding_path, forwarding_matches, forwarding_outcome }) {
+function createForwarding(explanation) {
+  const { path, forwarding_address, forwarding_path, forwarding_matches, forwarding_outcome } = explanation;
+  const rule = explanation.discarding_rule;
   const isDelivered = forwarding_outcome === "delivered";
   if (!forwarding_matches.length || (isDelivered && forwarding_path.join(" ") === path.join(" "))) return;
   return createCard(
     `Packets to ${forwarding_address} ${isDelivered ? "take another path" : `are ${forwarding_outcome}`}`,
     createPath(forwarding_path),
     forwarding_matches.map(({ router, prefix }) => createElement("p.muted", `${router} matches ${prefix}.`)),
+    rule && createElement("p", `Discarded by ${rule.file}:${rule.line}: `, createElement("code", rule.text)),
   );
 }
 

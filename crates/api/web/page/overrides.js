@@ -7,6 +7,7 @@ export const NO_OVERRIDES = { allow_loss: false, allow_loss_to: [], allow: [] };
 
 /** @type {Record<string, string>} */
 const LABELS = {
+  discard: "Allow discarded packets",
   diversion: "Allow diverted packets",
   loop: "Allow forwarding loops",
   leak: "Allow route leaks",

@@ -17,6 +17,7 @@ mod overlay;
 mod prefetch;
 mod protocol;
 mod repair;
+mod route_tests;
 mod sampling;
 mod storage;
 #[cfg(test)]
@@ -29,6 +30,7 @@ mod worklist;
 pub(crate) use export::ranks_before;
 pub(crate) use overlay::{SlotLanes, SlotTable};
 pub(crate) use repair::{Candidate, OutdatedTable};
+pub(crate) use route_tests::RouteTester;
 pub(crate) use weight_codec::{SetHashes, WeightReferences};
 pub(crate) use worklist::NodeLanes;
 

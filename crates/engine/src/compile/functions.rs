@@ -1,6 +1,7 @@
 //! The core IR of each arc.
 
 use super::members::MIN_REDUNDANT_COUNT;
+use super::route_tests::RouteTests;
 use super::usage::{CountedUsage, Usage};
 use super::{Leaf, StatementSearch};
 use crate::IndexSet;
@@ -26,11 +27,13 @@ pub(crate) struct PartTable {
 }
 
 /// Models share the tables that a change leaves the same.
+#[derive(Clone)]
 pub(crate) struct Functions {
     /// One for each register, then that of the `deny` rules.
     pub(crate) parts: Vec<Arc<PartTable>>,
     /// One for each register.
     pub(super) origin_ranges: Vec<Arc<OriginRange>>,
+    pub(crate) route_tests: Arc<RouteTests>,
 }
 
 impl Functions {
@@ -56,7 +59,13 @@ impl Functions {
         Self {
             parts: (0..=register_count).into_par_iter().map(build_part).collect(),
             origin_ranges: (0..register_count).into_par_iter().map(build_range).collect(),
+            route_tests: RouteTests::build(policy, change),
         }
+    }
+
+    /// Returns the usage of each part, and that of the route tests.
+    pub(super) fn list_usages(&self) -> impl Iterator<Item = &Usage> {
+        self.parts.iter().map(|part| &*part.usage).chain([&*self.route_tests.usage])
     }
 
     /// Returns for each register whether its [`super::members::Members`] may differ from the old ones.
@@ -69,8 +78,8 @@ impl Functions {
         let mut is_changed = izip!(&self.parts, &old.parts, &self.origin_ranges, &old.origin_ranges)
             .map(|(part, old_part, range, old_range)| !has_same_part(part, old_part) || !Arc::ptr_eq(range, old_range))
             .collect_vec();
-        for (new, old) in self.parts.iter().zip(&old.parts).filter(|(new, old)| !Arc::ptr_eq(&new.usage, &old.usage)) {
-            new.usage.list_retested_registers(&old.usage).for_each(|register| is_changed[register] = true);
+        for (new, old) in self.list_usages().zip(old.list_usages()).filter(|&(new, old)| !std::ptr::eq(new, old)) {
+            new.list_retested_registers(old).for_each(|register| is_changed[register] = true);
         }
         is_changed
     }

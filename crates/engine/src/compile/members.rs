@@ -31,10 +31,10 @@ pub(super) struct Members {
 
 impl Members {
     pub(super) fn new(register: ComponentId, network: &Network, functions: &Functions) -> Self {
-        let tests = functions.parts.iter().flat_map(|part| &part.usage.tested).filter(|(id, _)| *id == register);
+        let tests = functions.list_usages().flat_map(|usage| &usage.tested).filter(|(id, _)| *id == register);
         let tested: Option<HashSet<_>> = tests.map(|(_, member)| member.as_ref()).collect();
         let patterns =
-            functions.parts.iter().flat_map(|part| &part.usage.tested_patterns).filter(|(id, _)| *id == register);
+            functions.list_usages().flat_map(|usage| &usage.tested_patterns).filter(|(id, _)| *id == register);
         let tested_patterns = patterns.map(|(_, pattern)| pattern.clone()).sorted_unstable().dedup().collect_vec();
         let (usage, originated) = (&functions.parts[register].usage, &functions.origin_ranges[register]);
         let changes = usage.inserted.iter().chain(&usage.removed);

@@ -186,16 +186,19 @@ impl<'a> Difference<'a> {
 }
 
 impl Model {
-    /// Returns those of `destinations` of `other` that it can route differently from this model.
+    /// Returns those of `destinations` of `other` that it can route or forward differently from this model, whatever fails.
     pub fn list_affected_destinations(&self, other: &Self, destinations: &[DestinationId]) -> Vec<DestinationId> {
         let translation = Translation::new(self.network(), other.network());
         let overlays = self.bindings().overlay().zip(other.bindings().find_session_overlay());
         let has_same_igp = overlays.is_none_or(|(own, others)| own.igp.has_same_costs(&others.igp));
         let difference = Difference::new(self, other, &translation, destinations)
-            .filter(|_| translation.is_identity() && has_same_igp);
-        let is_affected = |index| {
+            .filter(|_| translation.is_identity() && has_same_igp && self.has_same_discards(other));
+        let is_affected = |index: ClassId| {
+            let prefix = other.network().get_prefix(destinations[index.index()]);
             let has_change = |difference: &Difference| {
                 !difference.get_changed_origins(index).is_empty()
+                    // A change of its witnesses can matter under a failure.
+                    || !other.dependencies.list_controlling_rules(&prefix).is_empty()
                     || difference.can_affect_destination(index, other.network(), destinations[index.index()])
             };
             difference.as_ref().is_none_or(has_change)

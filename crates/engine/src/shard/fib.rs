@@ -4,6 +4,7 @@ use super::Shard;
 use super::context::Pool;
 use super::open_block::OpenBlock;
 use crate::FibEntry;
+use crate::block::RouteTester;
 use crate::simd::LaneMask;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, RouterId};
@@ -15,7 +16,7 @@ impl Shard {
         let (model, graph, bundles) = (context.model(), &context.graph, &context.graph.format.bundles);
         let list_selections = |&router| destinations.iter().map(|&id| self.get_selection(router, id).into()).collect();
         let mut entries: Vec<Vec<FibEntry>> = routers.iter().map(list_selections).collect();
-        if model.multipath().is_none() {
+        if model.multipath().is_none() && !model.may_discard() {
             return entries;
         }
         let positions = destinations.iter().enumerate().filter_map(|(index, &destination)| {
@@ -28,13 +29,15 @@ impl Shard {
             for node in (0..graph.routers.len() as u32).rev() {
                 open.block.restore_node(model, graph, node, lanes);
             }
+            let tester = RouteTester::new(model, &context.setup.classes, &open.block);
             for (&router, entries) in routers.iter().zip(&mut entries) {
                 let arcs = bundles.get_incoming_bits(router).map(|bit| (bit, lanes));
                 let updates = open.block.find_ties((model, graph), arcs.collect());
+                let discards = tester.find_discards((&mut open.block, graph), router, lanes);
                 for &(index, lane) in &positions {
                     let ties = updates.iter().filter(|update| update.tied_lanes >> lane & 1 != 0);
                     let ties = ties.map(|update| bundles.get_arc(update.bit));
-                    entries[index] = FibEntry::new(model, entries[index].selection, ties);
+                    entries[index] = FibEntry::new(model, entries[index].selection, ties, discards >> lane & 1 != 0);
                 }
             }
             pool.return_value(open);

@@ -66,6 +66,7 @@ impl ShardPlan {
         missing_sessions: MissingSessions,
         checkpoints: impl IntoIterator<Item = &'a Checkpoint>,
     ) -> Self {
+        let setup = setup.resolve_dependencies(&missing_sessions);
         let mut bases = (0..setup.order.block_count()).map(|_| None).collect_vec();
         let (context, pool) = (Arc::new(Context::new(setup.clone(), missing_sessions)), Pool::default());
         for checkpoint in

@@ -71,6 +71,26 @@ impl ShardSetup {
         Self { order, model, plane, inventory_destinations, border, schedule, classes }
     }
 
+    /// Returns the setup whose `aggregate` and `advertise` rules follow the routes that remain without `missing_sessions`.
+    pub(super) fn resolve_dependencies(self: Arc<Self>, missing_sessions: &super::MissingSessions) -> Arc<Self> {
+        let (network, owners) = (self.model.network(), &self.border.owners);
+        if self.model.witnesses.is_none() || *missing_sessions == Default::default() {
+            return self;
+        }
+        let arcs = network.list_forward_arcs().filter(|&arc| missing_sessions.contains_arc(network, owners, arc));
+        let suppressions = self
+            .model
+            .with_failures(&arcs.map(ArcId::link).collect::<Vec<_>>(), &[])
+            .bindings()
+            .suppressions()
+            .to_vec();
+        if suppressions == self.model.bindings().suppressions() {
+            return self;
+        }
+        let model = self.model.with_suppressions(suppressions).into();
+        Arc::new(Self::in_plane(model, (self.plane, owners), self.border.local, Some(&self)))
+    }
+
     pub fn model(&self) -> &Arc<Model> {
         &self.model
     }

@@ -2,6 +2,7 @@
 //!
 //! Lanes are independent, so one convergence can simulate another failure in each. See `journal/failure-sweeps.md`.
 
+mod dependencies;
 mod overlay;
 mod rounds;
 mod runner;
@@ -9,7 +10,7 @@ mod watch;
 
 use crate::simd::{LaneMask, iterate_lanes};
 use crate::ties::TieUpdate;
-use crate::{ClassId, LANE_COUNT, Selection, Simulation};
+use crate::{ClassId, LANE_COUNT, Selection, Simulation, Table};
 use metaroute_network::{ArcId, LinkId, Network, RouterId};
 use runner::Runner;
 
@@ -44,6 +45,8 @@ struct Effect {
     ties: Vec<TieUpdate>,
     /// Each router that becomes a dead end or ceases to be one, with a lane. `changes` has it too.
     dead_ends: Vec<(RouterId, usize)>,
+    /// As `ties`, for the routers that discard. A bit is the id of a router.
+    discards: Vec<TieUpdate>,
 }
 
 struct BlockEffects {
@@ -76,6 +79,18 @@ impl<'a> FailureSweeper<'a> {
         if bindings.find_session_overlay().or(bindings.find_eliminating_overlay()).is_some() {
             return Self { simulation, blocks: overlay::run_failures(simulation, class_ids, failures) };
         }
+        let mut sweeper = Self::with_fixed_suppressions(simulation, class_ids, failures, watched);
+        sweeper.correct_dependent_classes(failures);
+        sweeper
+    }
+
+    /// As [`Self::for_routers`], but no failure changes where an `aggregate` or `advertise` rule suppresses its prefixes.
+    fn with_fixed_suppressions(
+        simulation: &'a Simulation,
+        class_ids: &[ClassId],
+        failures: &[&Failure],
+        watched: Option<&[RouterId]>,
+    ) -> Self {
         let runners = class_ids.chunks(LANE_COUNT).map(|class_ids| Runner::new(simulation, class_ids, watched));
         let blocks = runners.map(|runner| runner.run_failures(failures));
         Self { simulation, blocks: blocks.collect() }
@@ -106,15 +121,40 @@ impl<'a> FailureSweeper<'a> {
     /// Visits each arc that is a tie either only under the failure or only without it, for each class in ascending order of receivers.
     pub fn for_each_tie_change(&self, failure_index: usize, mut visit: impl FnMut(ArcId, ClassId)) {
         let bundles = &self.simulation.graph.format.bundles;
-        for block in &self.blocks {
-            let was_tie = |lane: usize, arc| self.simulation.get_table(block.class_ids[lane]).is_tie(arc);
-            for updates in block.effects[failure_index].ties.chunk_by(|left, right| left.bit == right.bit) {
-                let (arc, mut unseen_lanes) =
-                    (bundles.get_arc(updates[0].bit), LaneMask::MAX >> (LANE_COUNT - block.class_ids.len()));
-                for &TieUpdate { lanes, tied_lanes, .. } in updates {
-                    let changed = iterate_lanes(lanes & unseen_lanes)
-                        .filter(|&lane| was_tie(lane, arc) != (tied_lanes >> lane & 1 != 0));
-                    changed.for_each(|lane| visit(arc, block.class_ids[lane]));
+        let was_tie = |table: &Table, bit| table.ties.contains(bit);
+        self.for_each_toggle(
+            |effects| &effects[failure_index].ties,
+            was_tie,
+            |bit, class| visit(bundles.get_arc(bit), class),
+        );
+    }
+
+    /// Visits each router that discards either only under the failure or only without it, for each class in ascending order.
+    pub fn for_each_discard_change(&self, failure_index: usize, mut visit: impl FnMut(RouterId, ClassId)) {
+        let was_discard = |table: &Table, bit| table.discards.contains(bit);
+        self.for_each_toggle(
+            |effects| &effects[failure_index].discards,
+            was_discard,
+            |bit, class| visit(RouterId(bit), class),
+        );
+    }
+
+    /// Visits each bit and class for which the first update differs from `was_set`.
+    #[inline]
+    fn for_each_toggle(
+        &self,
+        get_updates: impl Fn(&[Effect]) -> &[TieUpdate],
+        was_set: impl Fn(&Table, u32) -> bool,
+        mut visit: impl FnMut(u32, ClassId),
+    ) {
+        for BlockEffects { class_ids, effects } in &self.blocks {
+            for updates in get_updates(effects).chunk_by(|left, right| left.bit == right.bit) {
+                let mut unseen_lanes = LaneMask::MAX >> (LANE_COUNT - class_ids.len());
+                for &TieUpdate { bit, lanes, tied_lanes } in updates {
+                    let changed = iterate_lanes(lanes & unseen_lanes).filter(|&lane| {
+                        was_set(self.simulation.get_table(class_ids[lane]), bit) != (tied_lanes >> lane & 1 != 0)
+                    });
+                    changed.for_each(|lane| visit(bit, class_ids[lane]));
                     unseen_lanes &= !lanes;
                 }
             }

@@ -3,7 +3,8 @@
 use super::rounds::{RoundPlanner, Task};
 use super::watch::Watch;
 use super::{BlockEffects, Effect, Failure, SlotChange};
-use crate::block::Block;
+use crate::block::{Block, RouteTester};
+use crate::discards::DiscardScreen;
 use crate::graph::Graph;
 use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use crate::table::PROHIBITED_SLOT;
@@ -22,6 +23,8 @@ pub(super) struct Runner<'a> {
     /// By node: the lanes of the first copy in which a failure of its route matters.
     relevant_lanes: Vec<LaneMask>,
     watch: Option<Watch>,
+    /// `None` if no router can discard in these classes.
+    tester: Option<RouteTester<'a>>,
     planner: RoundPlanner,
     /// By arc.
     slots: Vec<u32>,
@@ -51,7 +54,25 @@ impl<'a> Runner<'a> {
             .map(|routers| Watch::new((model, &graph), &block, class_count, routers));
         let all_lanes = || vec![LaneMask::MAX >> (LANE_COUNT - class_count); graph.routers.len()];
         let relevant_lanes = watch.as_ref().map_or_else(all_lanes, |watch| watch.relevant_lanes.clone());
-        Self { model, graph, block, class_count, relevant_lanes, watch, planner, slots, failed_arcs: Vec::new() }
+        let tester =
+            model.may_discard().then(|| RouteTester::new(model, simulation.classes(), &block)).filter(|tester| {
+                tester
+                    .list_candidates(DiscardScreen::new(model).find_lanes(simulation.classes(), class_ids))
+                    .next()
+                    .is_some()
+            });
+        Self {
+            model,
+            graph,
+            block,
+            class_count,
+            relevant_lanes,
+            watch,
+            tester,
+            planner,
+            slots,
+            failed_arcs: Vec::new(),
+        }
     }
 
     pub(super) fn run_failures(mut self, failures: &[&Failure]) -> BlockEffects {
@@ -196,17 +217,22 @@ impl<'a> Runner<'a> {
             bundles.list_adjacent_bits(network, self.graph.routers[node as usize]).map(move |bit| (bit, lanes))
         });
         let arcs = arcs.collect();
-        let updates = self.block.find_ties((self.model, &self.graph), arcs);
-        for (update, task) in updates.into_iter().cartesian_product(tasks) {
-            let [lanes, tied_lanes] =
-                [update.lanes, update.tied_lanes].map(|lanes| (lanes & task.lanes) >> task.first_lane);
-            effects[task.failure_index].ties.extend((lanes != 0).then_some(TieUpdate { lanes, tied_lanes, ..update }));
+        let ties = self.block.find_ties((self.model, &self.graph), arcs);
+        record_updates(ties, tasks, effects, |effect| &mut effect.ties);
+        if let Some(tester) = &self.tester {
+            let discards = self.block.list_changes().collect_vec().into_iter().map(|(node, lanes)| {
+                let router = self.graph.routers[node as usize];
+                let tied_lanes = tester.find_discards((&mut self.block, &self.graph), router, lanes);
+                TieUpdate { bit: router.0, lanes, tied_lanes }
+            });
+            record_updates(discards.collect(), tasks, effects, |effect| &mut effect.discards);
         }
     }
 
     /// Makes `effect`, which is relative to the state after `first`, relative to the intact state, which the block has.
     fn prepend_effect(&self, first: &Effect, effect: &mut Effect) {
         effect.ties.extend(&first.ties);
+        effect.discards.extend(&first.discards);
         let mut second = std::mem::replace(&mut effect.changes, first.changes.clone());
         for change in &mut second {
             let start = effect.changes.partition_point(|other| other.router < change.router);
@@ -235,5 +261,28 @@ impl<'a> Runner<'a> {
         let bits = failure.list_arcs(self.model.network()).filter_map(|arc| self.graph.format.bundles.find_bit(arc));
         effect.ties.splice(..0, bits.map(|bit| TieUpdate { bit, lanes: LaneMask::MAX, tied_lanes: 0 }));
         effect.ties.sort_by_key(|update| update.bit);
+        if self.tester.is_some() {
+            let clear_router = |router: &RouterId| TieUpdate { bit: router.0, lanes: LaneMask::MAX, tied_lanes: 0 };
+            effect.discards.splice(..0, failure.routers.iter().map(clear_router));
+            effect.discards.sort_by_key(|update| update.bit);
+        }
+    }
+}
+
+/// Appends each of `updates` to a list of the effect of each task that has some of its lanes.
+fn record_updates(
+    updates: Vec<TieUpdate>,
+    tasks: &[Task],
+    effects: &mut [Effect],
+    get_list: impl Fn(&mut Effect) -> &mut Vec<TieUpdate>,
+) {
+    for (update, task) in updates.into_iter().cartesian_product(tasks) {
+        let [lanes, tied_lanes] =
+            [update.lanes, update.tied_lanes].map(|lanes| (lanes & task.lanes) >> task.first_lane);
+        get_list(&mut effects[task.failure_index]).extend((lanes != 0).then_some(TieUpdate {
+            lanes,
+            tied_lanes,
+            ..update
+        }));
     }
 }

@@ -9,6 +9,7 @@ mod multipath;
 mod overlay;
 mod regressions;
 mod route_changes;
+mod route_rules;
 mod rule_changes;
 mod sessions;
 mod shard_driver;
@@ -72,5 +73,14 @@ fn assert_stable_state(simulation: &Simulation) -> Oracle {
             assert_eq!(simulation.recheck_routes(destinations[0], 1), []);
         }
     }
+    for (router, destination) in metaroute_testing::list_pairs(network) {
+        let is_discarding = simulation.find_table(destination).unwrap().is_discarding(router);
+        assert_eq!(
+            is_discarding,
+            oracle.is_discarding(&model.policy().program, router, destination),
+            "{router} {destination}"
+        );
+    }
+    assert_eq!(model.bindings().suppressions(), oracle.suppressions());
     oracle
 }

@@ -264,7 +264,7 @@ impl ShardDriver {
         oracle.assert_selections(|router, destination| {
             self.get_shard(get_owner(router)).unwrap().get_selection(router, destination)
         });
-        if self.model.multipath().is_some() {
+        if self.model.multipath().is_some() || self.model.may_discard() {
             let destinations = Vec::from_iter(network.list_destinations());
             for (router, expected) in network.list_routers().zip(oracle.list_fib_entries(&self.model.policy().program))
             {

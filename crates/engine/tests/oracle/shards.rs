@@ -73,9 +73,18 @@ fn shards_match_the_oracle_after_lost_peers_and_restarts() {
 
 #[test]
 fn shards_forward_as_the_oracle_does_with_multipath() {
+    check_forwarding(RandomCase::add_multipath);
+}
+
+#[test]
+fn shards_forward_as_the_oracle_does_with_route_rules() {
+    check_forwarding(RandomCase::add_route_rules);
+}
+
+fn check_forwarding(prepare_case: impl Fn(&mut RandomCase)) {
     for_each_seed(100, |seed| {
         let mut case = RandomCase::new(seed);
-        case.add_multipath();
+        prepare_case(&mut case);
         let mut driver = create_driver(&mut case);
         for _ in 0..4 {
             driver.assert_convergence(&mut case.rng);

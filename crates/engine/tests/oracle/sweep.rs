@@ -39,6 +39,11 @@ fn each_outcome_with_multipath_matches_the_oracle() {
     check_random_failures(RandomCase::add_multipath);
 }
 
+#[test]
+fn each_outcome_with_route_rules_matches_the_oracle() {
+    check_random_failures(RandomCase::add_route_rules);
+}
+
 fn check_random_failures(prepare_case: impl Fn(&mut RandomCase)) {
     for_each_seed(250, |seed| {
         let mut case = RandomCase::new(seed);
@@ -69,6 +74,14 @@ fn check_random_failures(prepare_case: impl Fn(&mut RandomCase)) {
                 let is_tie =
                     |&arc: &ArcId| simulation.get_table(class).is_tie(arc) != tie_changes.contains(&(arc, class));
                 assert_eq!(HashSet::<_>::from_iter(case.network.list_arcs().filter(is_tie)), HashSet::from_iter(ties));
+            }
+            let mut discard_changes = HashSet::new();
+            sweeper.for_each_discard_change(index, |router, class| assert!(discard_changes.insert((router, class))));
+            for (router, destination) in metaroute_testing::list_pairs(&case.network) {
+                let class = simulation.get_class(destination).unwrap();
+                let is_discarding =
+                    simulation.get_table(class).is_discarding(router) != discard_changes.contains(&(router, class));
+                assert_eq!(is_discarding, oracle.is_discarding(&case.policy.program, router, destination));
             }
             let mut pruned_changes = HashMap::new();
             pruned.for_each_change(index, |router, class, selection| {

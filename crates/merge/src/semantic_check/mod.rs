@@ -28,7 +28,9 @@ use itertools::Itertools;
 use links::Links;
 use metaroute_network::Network;
 use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
-use metaroute_policy::{Action, Component, Diagnostics, Policy, Sources, compile, compile_uncached};
+use metaroute_policy::{
+    Action, Component, DISCARD_TEST, DependencyKind, Diagnostics, Policy, Sources, compile, compile_uncached,
+};
 use quick_cache::sync::Cache;
 pub use report::SemanticConflict;
 use report::Violation;
@@ -151,6 +153,9 @@ fn find_violation<'a>(
     if !has_merged_multipath(versions) {
         return Ok(Some(Violation::Multipath));
     }
+    if !has_merged_dependencies(versions) {
+        return Ok(Some(Violation::Dependencies));
+    }
     let find_components =
         |name| versions.map(|version| version.program.components.iter().find(|component| component.name == name));
     for &name in &names {
@@ -176,7 +181,8 @@ fn find_violation<'a>(
         };
         let prohibitions = versions.map(|version| {
             let projection = Projection::Prohibitions;
-            let denials = is_extension.then(|| Converter { version, projection, has_symbols: false }.convert_denials());
+            let converter = Converter { version, projection, has_symbols: false };
+            let denials = is_extension.then(|| converter.convert_denials(&version.program.denials));
             version
                 .program
                 .components
@@ -194,8 +200,19 @@ fn find_violation<'a>(
             });
             (Some(name), Comparison::new(Projection::Operations, actions))
         });
-        for (component, comparison) in
-            [(None, Comparison::new(Projection::Prohibitions, prohibitions))].into_iter().chain(operations)
+        let discards = is_extension.then(|| {
+            let steps = versions.map(|version| {
+                let converter = Converter { version, projection: Projection::Prohibitions, has_symbols: false };
+                vec![
+                    converter.convert_denials(version.program.route_tests.get(DISCARD_TEST).map_or(&[], Vec::as_slice)),
+                ]
+            });
+            (None, Comparison::new(Projection::Prohibitions, steps))
+        });
+        for (component, comparison) in [(None, Comparison::new(Projection::Prohibitions, prohibitions))]
+            .into_iter()
+            .chain(discards)
+            .chain(operations)
         {
             let mut pending = vec![(declarations.clone(), comparison)];
             while let Some((assumptions, mut comparison)) = pending.pop() {
@@ -240,9 +257,6 @@ fn find_violation<'a>(
 /// Whether the merge has the edit of each side in each of these: the presence of `multipath`, `max`, `weight`, and whether
 /// a component must tie.
 fn has_merged_multipath(versions: [&Version; 4]) -> bool {
-    fn is_merged<T: PartialEq>([base, local, deployed, merged]: [T; 4]) -> bool {
-        merge_value([base, local, deployed]) == Some(merged)
-    }
     let programs = versions.map(|version| &*version.program);
     let must_tie = |name: &String| {
         programs.map(|program| {
@@ -255,6 +269,30 @@ fn has_merged_multipath(versions: [&Version; 4]) -> bool {
     is_merged(programs.map(|program| program.multipath.map(|multipath| multipath.max_link_count)))
         && is_merged(programs.map(|program| Some(&program.attributes[program.multipath?.weight?].name)))
         && components.all(|component| is_merged(must_tie(&component.name)))
+}
+
+/// Whether at most one side has changed the `aggregate` and `advertise` rules of each prefix, and the merge has those of that side.
+fn has_merged_dependencies(versions: [&Version; 4]) -> bool {
+    let hashes = versions.map(|version| {
+        let hash_test = |index: usize| version.hash_condition(&version.program.route_tests[index][0].condition);
+        let rules = version.program.list_dependencies().flat_map(|(_, rule)| {
+            let watched = match &rule.kind {
+                DependencyKind::Aggregate(_) => None,
+                DependencyKind::Advertisement { probes, needs_route, .. } => Some((probes, needs_route)),
+            };
+            let hash = version::compute_hash((watched, hash_test(rule.router_test()), hash_test(rule.route_test())));
+            rule.kind.controlled_prefixes().iter().map(move |prefix| (prefix, hash))
+        });
+        rules.into_grouping_map().fold(0, |sum: u64, _, hash| sum.wrapping_add(hash))
+    });
+    hashes
+        .iter()
+        .flat_map(|hashes| hashes.keys())
+        .all(|prefix| is_merged(hashes.each_ref().map(|hashes| hashes.get(prefix))))
+}
+
+fn is_merged<T: PartialEq>([base, local, deployed, merged]: [T; 4]) -> bool {
+    merge_value([base, local, deployed]) == Some(merged)
 }
 
 /// Allows each value of an attribute that some version declares.

@@ -41,6 +41,8 @@ pub(super) enum Violation<'a> {
     Components,
     /// Those of `multipath` do not.
     Multipath,
+    /// Those of the `aggregate` and `advertise` rules of one prefix do not.
+    Dependencies,
     TooComplex,
     Route {
         /// `None` if the merge is wrong about whether the route is prohibited.
@@ -71,6 +73,7 @@ impl Violation<'_> {
             Self::Multipath => {
                 "The edits change the routes over which `multipath` forwards in different ways.".to_owned()
             }
+            Self::Dependencies => "Both edits change the `aggregate` or `advertise` rules of one prefix.".to_owned(),
             Self::TooComplex => "The edits are too large to compare their effects.".to_owned(),
             Self::Route { component, input, steps } => {
                 evidence = Evidence::collect(input, steps, versions);

@@ -206,9 +206,9 @@ impl<'a> Converter<'a> {
         Step { hash, kind }
     }
 
-    pub(super) fn convert_denials(self) -> Step<'a> {
+    pub(super) fn convert_denials(self, denials: &'a [metaroute_policy::Denial]) -> Step<'a> {
         let mut rules = Vec::new();
-        for denial in &self.version.program.denials {
+        for denial in denials {
             let kind = StepKind::Effect {
                 is_assignment: false,
                 span: Some(denial.span),

@@ -250,11 +250,7 @@ fn list_routes(simulation: &Simulation) -> Vec<Routes> {
 /// Returns the arcs over which `router` forwards, unless it has no route.
 fn list_next_arcs(simulation: &Simulation, router: RouterId, destination: DestinationId) -> Option<Vec<ArcId>> {
     let entry = simulation.get_fib_entry(router, destination);
-    match entry.selection {
-        Selection::Prohibited => None,
-        Selection::Originated => Some(Vec::new()),
-        Selection::Learned(arc) => Some([&[arc], &*entry.branches].concat()),
-    }
+    (entry.selection != Selection::Prohibited).then(|| entry.list_arcs().collect())
 }
 
 pub(crate) fn list_kernel_routes(simulation: &Simulation, router: RouterId) -> KernelRoutes {

@@ -142,7 +142,13 @@ impl Daemon {
                 .replace("default", default_prefix)
         };
         let parse_route = |line: &str| {
-            let prefix = line.trim_start_matches("unreachable ").split(' ').next()?.parse().ok()?;
+            let prefix = line
+                .trim_start_matches("unreachable ")
+                .trim_start_matches("blackhole ")
+                .split(' ')
+                .next()?
+                .parse()
+                .ok()?;
             let parse_next_hop = |text: &str| {
                 let weight = text.split_once("weight ").and_then(|(_, rest)| rest.split(' ').next()?.parse().ok());
                 Some((parse_link(text, "dev link")?, weight.unwrap_or(1)))

@@ -1,10 +1,13 @@
-//! `multipath` on random small networks.
+//! `multipath` and `discard` on random small networks.
 
 use crate::comparison::{list_kernel_routes, start_comparison};
 use crate::wiring::Wiring;
 use itertools::Itertools;
-use metaroute_testing::{create_rng, for_each_seed};
+use metaroute_engine::Selection;
+use metaroute_network::LinkId;
+use metaroute_testing::{create_rng, for_each_seed, list_pairs};
 use rand::Rng;
+use std::collections::BTreeMap;
 
 const ROUTER_COUNT: u32 = 8;
 const DEFINITIONS: &str = r#"
@@ -21,7 +24,21 @@ const POLICIES: [&str; 3] = [
 
 #[test]
 fn bird_agrees_on_the_next_hops_of_random_networks() {
-    for_each_seed(6, |seed| {
+    compare_random_networks(6, &POLICIES, |links| links.len() > 1);
+}
+
+#[test]
+fn bird_agrees_on_the_discards_of_random_networks() {
+    let policy = r#"filter(lex(filtered, width)) {
+        discard router.name in ["r0", "r2", "r5"] and route.igp == 2
+        discard router.name == "r3" and prefix in [10.0.0.0/22 ge 24, 2001:db8:1::/48]
+    }"#;
+    compare_random_networks(3, &[policy], BTreeMap::is_empty);
+}
+
+/// In each network, the links of some learned route must be ones that `is_expected`.
+fn compare_random_networks(seed_count: u64, policies: &[&str], is_expected: fn(&BTreeMap<LinkId, u64>) -> bool) {
+    for_each_seed(seed_count, |seed| {
         let rng = &mut create_rng(seed);
         let routers = format!("name\n{}", (0..ROUTER_COUNT).map(|index| format!("r{index}")).join("\n"));
         let links = (1..ROUTER_COUNT).flat_map(|index| [index; 2]).map(|index| {
@@ -34,15 +51,18 @@ fn bird_agrees_on_the_next_hops_of_random_networks() {
             let origins = [(); 2].map(|()| rng.random_range(0..ROUTER_COUNT)).into_iter().dedup();
             origins.map(move |origin| format!("{prefix},r{origin}\n"))
         });
-        let policy = format!("{DEFINITIONS}\npolicy test = {}", POLICIES[seed as usize % POLICIES.len()]);
+        let policy = format!("{DEFINITIONS}\npolicy test = {}", policies[seed as usize % policies.len()]);
         let destinations: String = rows.collect();
         let Some(mut comparison) = start_comparison(&policy, [&routers, &links], &destinations, Wiring::PointToPoint)
         else {
             return;
         };
         let simulation = comparison.converge_network();
-        let mut routers = simulation.model().network().list_routers();
-        assert!(routers.any(|router| list_kernel_routes(&simulation, router).values().any(|links| links.len() > 1)));
+        let network = simulation.model().network();
+        assert!(list_pairs(network).any(|(router, destination)| {
+            matches!(simulation.get_selection(router, destination), Selection::Learned(_))
+                && is_expected(&list_kernel_routes(&simulation, router)[&network.get_prefix(destination)])
+        }));
         comparison.fail_busiest_link();
         comparison.assert_agreement("link failure");
         comparison.withdraw_prefixes();

@@ -37,7 +37,13 @@ pub(crate) fn trace_packet(routers: &[RouterSockets], source_index: usize, addre
     let (_, protocol_offset, ttl_offset) = HEADERS[family];
     if let Err(error) = routers[source_index].senders[family].send_to(&[], (address, DISCARD_PORT)) {
         // A router whose links are all down has no IPv6 source address.
-        let drops = [ErrorKind::HostUnreachable, ErrorKind::NetworkUnreachable, ErrorKind::AddrNotAvailable];
+        // A blackhole route gives `InvalidInput`.
+        let drops = [
+            ErrorKind::HostUnreachable,
+            ErrorKind::NetworkUnreachable,
+            ErrorKind::AddrNotAvailable,
+            ErrorKind::InvalidInput,
+        ];
         assert!(drops.contains(&error.kind()), "{error}");
     }
     let (mut visits, mut header) = (Vec::new(), [0; 20]);

@@ -29,6 +29,7 @@ mod replaced_machines;
 mod requests;
 mod retries;
 mod rollouts;
+mod route_rules;
 mod snapshots;
 mod standbys;
 mod submissions;

@@ -45,9 +45,9 @@ struct DirectedDenial {
     denial: Denial,
 }
 
-impl Relocate for DirectedDenial {
+impl Relocate for Option<DirectedDenial> {
     fn relocate(&self, renumbering: &impl Renumbering, _: bool) -> Self {
-        Self { denial: renumbering.map_denial(&self.denial), ..*self }
+        self.as_ref().map(|rule| DirectedDenial { denial: renumbering.map_denial(&rule.denial), ..*rule })
     }
 }
 
@@ -120,6 +120,9 @@ impl<'a> Checker<'a> {
 
     pub(super) fn check_denials(&mut self, term: Term<'a>, rules: &'a Items<(Expr, RelativeSpan)>) -> Option<Denials> {
         let denials = self.check_items(term, rules, "deny", |checker, term, (condition, span)| {
+            if let ExprKind::RouteRule(rule) = &condition.kind {
+                return checker.check_route_rule(term.with_expression(condition), rule).map(|()| None);
+            }
             let has_keyword = matches!(condition.kind, ExprKind::Directed(..));
             let (direction, condition) = match &condition.kind {
                 ExprKind::Directed(direction, condition) => (*direction, &**condition),
@@ -128,8 +131,9 @@ impl<'a> Checker<'a> {
             let condition = checker.check_condition(term.with_expression(condition));
             checker.allow_lists.finish_denial();
             let denial = Denial { condition: condition?, span: term.locate_span(*span) };
-            Some(DirectedDenial { direction, has_keyword: has_keyword || direction.is_some(), denial })
+            Some(Some(DirectedDenial { direction, has_keyword: has_keyword || direction.is_some(), denial }))
         })?;
+        let denials = denials.into_iter().flatten().collect_vec();
         if let Some(rule) = denials.iter().find(|rule| !rule.has_keyword) {
             let help = "write `deny receive` or `deny send` for sessions, or `deny extend` for internal links";
             self.reject_implicit_links(rule.denial.span, help)?;

@@ -17,13 +17,18 @@ impl<'a> Checker<'a> {
             Body::Overlay(arguments) => return self.complete_overlay(outline, arguments),
             _ => {}
         }
-        let initial_size = self.expanded_size;
+        let (initial_size, route_rule_count) = (self.expanded_size, self.route_rules.spans.len());
         let kind = self.check_body(&outline);
         let body_size = self.expanded_size - initial_size;
         let children = self.check_each(outline.children, |checker, child| checker.complete_algebra(child?))?;
         let span = outline.term.span();
         let algebra = Algebra { kind: kind?, name: outline.name, span, components: outline.components, children };
         if matches!(algebra.kind, AlgebraKind::Scoped { .. } | AlgebraKind::Union { .. }) {
+            if let Some(&span) = self.route_rules.spans.get(route_rule_count) {
+                let message = format!("this rule cannot be within `{}`", algebra.get_constructor());
+                return self
+                    .report_error(Diagnostic::error(span, message).with_help("move it to a `filter` around that"));
+            }
             self.charge_copies(&algebra, body_size)?;
         }
         Some(algebra)

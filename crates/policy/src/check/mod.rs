@@ -30,6 +30,7 @@ mod overlay;
 mod pattern;
 mod prefix;
 mod route_map;
+mod route_rules;
 mod rpki;
 mod symbols;
 mod trace;
@@ -60,6 +61,7 @@ use expand::{Declared, Frame, Term};
 use outline::Binding;
 use prefix::PrefixLists;
 use route_map::{RouteMap, RouteMapRole};
+use route_rules::RouteRules;
 use symbols::SymbolTable;
 use trace::Tracer;
 
@@ -116,6 +118,7 @@ struct Checker<'a> {
     component: Option<ComponentId>,
     /// Those around that component, the outermost first.
     route_maps: Vec<RouteMap<'a>>,
+    route_rules: RouteRules,
     sessions: Sessions<'a>,
     phase: Phase,
     depth: usize,
@@ -147,6 +150,7 @@ pub(crate) fn check_modules(
     let is_unused = |definition: &Declared| !definition.is_used && definition.span.file == modules[0].0;
     let unused = checker.definitions.values().copied().filter(is_unused).collect_vec();
     let tables = if unused.is_empty() { std::mem::take(&mut checker.program) } else { checker.program.clone() };
+    let route_rules = std::mem::take(&mut checker.route_rules);
     let mut warnings = checker.report_allow_lists();
     warnings.append(&mut checker.sessions.warnings);
     if let Some(declaration) = declaration {
@@ -162,7 +166,7 @@ pub(crate) fn check_modules(
         let multipath = algebra.find_multipath().map(|(multipath, _)| multipath);
         Policy {
             name: files.get_text(declaration.get_name_span()).into_owned(),
-            program: Program { components, denials, multipath, ..tables }.into(),
+            program: route_rules.extend_program(Program { components, denials, multipath, ..tables }).into(),
             algebra,
             body_span: declaration.get_body().span(),
             warnings,
@@ -207,6 +211,7 @@ impl<'a> Checker<'a> {
             tracer: Tracer::default(),
             component: None,
             route_maps: Vec::new(),
+            route_rules: RouteRules::default(),
             sessions: Sessions::default(),
             phase: Phase::Extend,
             depth: 0,
@@ -222,6 +227,7 @@ impl<'a> Checker<'a> {
         self.tracer.environment = None;
         self.signatures.clear();
         self.bindings.clear();
+        self.route_rules = RouteRules::default();
         self.phase = Phase::Extend;
         self.declare_stage();
         let mut outline = self.outline_algebra(definition.get_body())?;
@@ -232,6 +238,7 @@ impl<'a> Checker<'a> {
         let algebra = self.complete_algebra(outline)?;
         ["hierarchy", "multipath"].into_iter().try_for_each(|name| self.check_unique_position(&algebra, name))?;
         self.check_overlay_position(&algebra)?;
+        self.check_dependencies(&algebra)?;
         let algebra = self.add_boundary(algebra)?;
         self.record_external_routers(&algebra);
         self.append_ends(algebra)

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
+use ipnet::IpNet;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -17,7 +18,7 @@ use crate::registry::is_json;
 use crate::syntax::ast::{ExprKind, MatchType};
 use crate::syntax::{PrefixEntries, abbreviate_entries};
 use crate::weak_cache::get_or_build;
-use crate::{Diagnostic, ListKey, PrefixList, PrefixListId, Span, hash_content};
+use crate::{Diagnostic, ListKey, PrefixList, PrefixListId, PrefixRange, Span, hash_content};
 
 /// A list of at most this many expressions does not count them toward the limit, and is collected at each use. A larger one
 /// counts them at its first use.
@@ -92,6 +93,26 @@ impl<'a> Checker<'a> {
             self.allow_lists.record_test(item, list.span());
         }
         Some(id)
+    }
+
+    /// Checks a prefix or a list of them, none with a range of lengths. Returns them sorted.
+    pub(super) fn check_exact_prefixes(&mut self, list: Term<'a>) -> Option<Vec<IpNet>> {
+        let (term, mut parts) = (self.expand_term(list)?, Parts::new());
+        self.collect_parts(term, (None, Some(MatchType::Exact)), &mut parts)?;
+        let ranges = parts.iter().flat_map(|part| part.entries.get_list(part.match_type).ranges());
+        if ranges.clone().any(|range| range.max_length != range.prefix.prefix_len()) {
+            let diagnostic = Diagnostic::error(list.span(), "this rule takes single prefixes, not ranges of lengths");
+            return self.report_in(list, diagnostic);
+        }
+        Some(ranges.map(|range| range.prefix).sorted_unstable().dedup().collect())
+    }
+
+    pub(super) fn add_exact_list(&mut self, prefixes: &[IpNet]) -> PrefixListId {
+        let create_range =
+            |&prefix: &IpNet| PrefixRange { prefix, min_length: prefix.prefix_len(), max_length: prefix.prefix_len() };
+        let name = format!("[{}{}]", prefixes.iter().take(1).join(""), if prefixes.len() > 1 { ", ..." } else { "" });
+        let list = PrefixList::new(name, prefixes.iter().map(create_range).collect());
+        self.add_prefix_list(&list, ListCharge { key: list.key(), size: prefixes.len() })
     }
 
     fn build_list(&mut self, term: Term<'a>, name: Option<&'a str>) -> Option<(PrefixListId, Option<BareItem>)> {

@@ -18,9 +18,9 @@ impl Terms {
     /// Replaces each attribute by its entry in `ids`.
     pub(super) fn map_attributes(&self, ids: &[AttributeId]) -> Self {
         let mut map = AttributeMap { ids, conditions: HashMap::default(), actions: HashMap::default() };
-        let [parts, originations] = [&self.parts, &self.originations]
+        let [parts, originations, route_tests] = [&self.parts, &self.originations, &self.route_tests]
             .map(|actions| actions.iter().map(|action| map.map_action(action)).collect());
-        Self { parts, originations, ..*self }
+        Self { parts, originations, route_tests, ..*self }
     }
 }
 

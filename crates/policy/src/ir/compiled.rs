@@ -75,7 +75,9 @@ impl Rules {
 }
 
 impl Declarations {
-    fn new(Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath }: &Program) -> Self {
+    fn new(
+        Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath, route_tests: _ }: &Program,
+    ) -> Self {
         let remove_actions = |component: &Component| Component {
             originate: Action::create_keep(),
             extend: Action::create_keep(),
@@ -106,7 +108,7 @@ impl Declarations {
 }
 
 fn encode_declarations(
-    Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath }: &Program,
+    Program { attributes, symbols, prefix_lists: _, components, denials: _, multipath, route_tests: _ }: &Program,
 ) -> Vec<u8> {
     postcard::to_stdvec(&(attributes, symbols, components, multipath)).expect("the length of each sequence is known")
 }

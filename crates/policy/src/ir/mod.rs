@@ -148,6 +148,15 @@ impl Statement {
         lists.iter().flat_map(|list| list.iter())
     }
 
+    /// Returns the condition under which a statement that only prohibits does so.
+    pub fn to_prohibition(&self) -> Predicate {
+        match self {
+            Self::Prohibit => Predicate::Constant(true),
+            Self::FirstMatch { otherwise, .. } if !otherwise.is_keep() => Predicate::Constant(true),
+            _ => Predicate::any(self.list_rules().map(|rule| Predicate::clone(&rule.predicate))),
+        }
+    }
+
     /// Whether this is the empty sequence.
     pub fn is_keep(&self) -> bool {
         matches!(self, Self::Sequence(statements) if statements.is_empty())

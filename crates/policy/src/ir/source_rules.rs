@@ -45,8 +45,8 @@ pub(super) fn list_branch_rules(branches: &[(Condition, Action)]) -> Vec<SourceR
     split_alternatives(branches.iter().map(|(condition, action)| (condition, action)))
 }
 
-pub(super) fn list_denial_rules(program: &Program) -> Vec<SourceRule<'_>> {
-    split_alternatives(program.denials.iter().map(|denial| (&denial.condition, &PROHIBIT)))
+pub(super) fn list_denial_rules(denials: &[crate::Denial]) -> Vec<SourceRule<'_>> {
+    split_alternatives(denials.iter().map(|denial| (&denial.condition, &PROHIBIT)))
 }
 
 /// Returns a rule for each operand of an `or`, unless that would copy a compound action.

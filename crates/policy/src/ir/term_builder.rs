@@ -16,7 +16,9 @@ use super::term::{ActionKind, ActionTerm, ConditionKind, ConditionTerm, RuleOrde
 use crate::renumbering::Renumbering;
 use crate::rule_index::MIN_INDEXED_COUNT;
 use crate::weak_cache::get_or_build;
-use crate::{Action, Comparison, ComponentKind, Condition, Operand, Operation, Program, Value, poll_cancellation};
+use crate::{
+    Action, Comparison, ComponentKind, Condition, Denial, Operand, Operation, Program, Value, poll_cancellation,
+};
 
 /// The terms of one program.
 #[derive(Hash)]
@@ -24,6 +26,8 @@ pub(super) struct Terms {
     /// The `extend` action of each component, then the `deny` rules.
     pub(super) parts: Vec<ActionTerm>,
     pub(super) originations: Vec<ActionTerm>,
+    /// Each prohibits the routes that pass it.
+    pub(super) route_tests: Vec<ActionTerm>,
     pub(super) rule_count: usize,
 }
 
@@ -52,11 +56,16 @@ impl Terms {
                 terms.push(builder.build_action(action));
             }
         }
-        let (rules, keep) = (list_denial_rules(program), builder.build_operation(&Operation::Keep));
-        builder.finder.visit_rules(identify_list(ListKind::Rules(RuleOrder::Any), program), &rules);
-        parts.push(builder.build_rules(RuleOrder::Any, program, &rules, keep));
+        let keep = builder.build_operation(&Operation::Keep);
+        let mut build_denials = |denials: &Vec<Denial>| {
+            let rules = list_denial_rules(denials);
+            builder.finder.visit_rules(identify_list(ListKind::Rules(RuleOrder::Any), denials), &rules);
+            builder.build_rules(RuleOrder::Any, denials, &rules, keep.clone())
+        };
+        parts.push(build_denials(&program.denials));
+        let route_tests = program.route_tests.iter().map(build_denials).collect();
         builder.finder.action_hashes.close();
-        Self { parts, originations, rule_count: builder.finder.rule_count }
+        Self { parts, originations, route_tests, rule_count: builder.finder.rule_count }
     }
 }
 

@@ -10,8 +10,8 @@ use super::compiled::{CompiledPolicy, Rules};
 use super::term::{ActionKind, ConditionKind, InputMask, get_input_bit};
 use super::{ListReference, ListTable, Member, OriginAs, Predicate, Rank, Register, Statement, Update};
 use crate::{
-    ABSENT, Action, AttributeId, Comparison, Component, ComponentId, ComponentKind, ComponentValue, Domain,
-    MemberDomain, Operand, Operation, Preference, PrefixList, Program, Scope, Source, Value, hash_content,
+    ABSENT, Action, AttributeId, AttributeSource, Comparison, Component, ComponentId, ComponentKind, ComponentValue,
+    Domain, MemberDomain, Operand, Operation, Preference, PrefixList, Program, Scope, Source, Value, hash_content,
 };
 
 /// One program as terms, and what translating them needs. In both, a symbol is its *key*: a hash of its text.
@@ -97,7 +97,7 @@ impl Translator {
             |component: &Component| component.kind.has_symbols() && !matches!(component.kind, ComponentKind::Ranked(_));
         let members = if program.components.iter().any(has_symbol_set) { symbols } else { &[] };
         let (mut attributes, mut link_operands, mut origin_operands) = (Vec::new(), Vec::new(), Vec::new());
-        for (id, crate::Attribute { scope, name, domain, .. }) in program.attributes.iter().enumerate() {
+        for (id, crate::Attribute { scope, name, domain, source, .. }) in program.attributes.iter().enumerate() {
             let is_symbol = !matches!(domain, Domain::Integer { .. });
             attributes.push(Declaration {
                 scope: *scope,
@@ -108,6 +108,10 @@ impl Translator {
             match scope {
                 Scope::Link => link_operands.push(Operand::Link(id)),
                 Scope::Origin => origin_operands.push(Operand::Origin(id)),
+                // There can be thousands, which would slow every link down.
+                Scope::Router if matches!(source, AttributeSource::Dependency(rule) if rule.kind.is_aggregate()) => {
+                    origin_operands.push(Operand::Router(id))
+                }
                 Scope::Router => {
                     link_operands.extend([Operand::Router(id), Operand::Neighbor(id)]);
                     origin_operands.push(Operand::Router(id));
@@ -140,6 +144,11 @@ impl Translator {
     /// Returns a list that a rule of this program reads.
     pub fn get_list<'a>(&'a self, reference: &'a ListReference) -> &'a PrefixList {
         self.lists.find_list(reference).expect("a program has the lists of its rules")
+    }
+
+    /// Identifies each of [`Program::route_tests`], among programs with the same attributes and components.
+    pub fn list_route_test_fingerprints(&self) -> Vec<super::Fingerprint> {
+        self.rules.terms.route_tests.iter().map(|term| term.fingerprint()).collect()
     }
 
     /// The number of rules in the program.

@@ -3,7 +3,9 @@
 mod mapping;
 
 use crate::renumbering::Renumbering;
-use crate::{Action, Attribute, ComponentKind, Condition, Denial, Direction, Operand, Operation, Policy, Value};
+use crate::{
+    Action, Attribute, ComponentKind, Condition, Denial, Direction, Operand, Operation, Policy, Program, Value,
+};
 use itertools::Itertools;
 use mapping::Mapping;
 use std::collections::{HashMap, HashSet};
@@ -90,7 +92,8 @@ impl Policy {
                 *action = Action::build_if(guard, added_action, action.clone());
             }
         }
-        program.denials = mix_denials(&self.program.denials, &mapping, runs_other);
+        program.denials = mix_denials(&self.program.denials, (&other.program.denials, &mapping), runs_other);
+        program.route_tests = mix_route_tests(&self.program, &mapping, originates_other)?;
         Ok(mixed)
     }
 }
@@ -140,8 +143,26 @@ fn allow_repeats(action: &Action) -> Action {
 }
 
 /// A rule that both versions have applies to every router.
-fn mix_denials(own: &[Denial], mapping: &Mapping, runs_other: Condition) -> Vec<Denial> {
-    let added = mapping.source.denials.iter().map(|denial| mapping.map_denial(denial)).collect_vec();
+/// Each router discards by its own version. The dependencies of two versions together could have a cycle, so they must be equal.
+fn mix_route_tests(own: &Program, mapping: &Mapping, runs_other: Condition) -> Result<Vec<Vec<Denial>>, String> {
+    let other = mapping.source;
+    let own_conditions = own.route_tests.iter().skip(1).flatten().map(|rule| rule.condition.clone());
+    let conditions = other.route_tests.iter().skip(1).flatten().map(|rule| mapping.map_denial(rule).condition);
+    let [own_dependencies, dependencies] =
+        [own, other].map(|program| program.list_dependencies().map(|(_, rule)| rule));
+    if own_dependencies.ne(dependencies) || own_conditions.ne(conditions) {
+        return Err("the versions have different `aggregate` or `advertise` rules".to_owned());
+    } else if own.route_tests.is_empty() && other.route_tests.is_empty() {
+        return Ok(Vec::new());
+    }
+    let [own_discards, discards] =
+        [own, other].map(|program| program.route_tests.first().map_or(&[][..], Vec::as_slice));
+    let discards = mix_denials(own_discards, (discards, mapping), runs_other);
+    Ok([discards].into_iter().chain(own.route_tests.iter().skip(1).cloned()).collect())
+}
+
+fn mix_denials(own: &[Denial], (added, mapping): (&[Denial], &Mapping), runs_other: Condition) -> Vec<Denial> {
+    let added = added.iter().map(|denial| mapping.map_denial(denial)).collect_vec();
     let [own_conditions, added_conditions] =
         [own, &added].map(|denials| denials.iter().map(|denial| &denial.condition).collect::<HashSet<_>>());
     let restrict_denial = |denial: &Denial, guard: &Condition| Denial {

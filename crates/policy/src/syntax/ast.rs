@@ -99,6 +99,8 @@ pub enum ExprKind {
     Not(Box<Expr>),
     /// What follows `deny` in `deny receive CONDITION`. `deny extend CONDITION` has no direction.
     Directed(Option<Direction>, Box<Expr>),
+    /// A rule of a `filter` other than `deny`.
+    RouteRule(Box<RouteRule>),
     And(Items<Expr>),
     Or(Items<Expr>),
     Compare(Box<Expr>, Comparison, Box<Expr>),
@@ -124,6 +126,24 @@ pub enum ExprKind {
         operand: Box<Expr>,
         count: Option<Box<Expr>>,
     },
+}
+
+/// A rule that reads the routes which a router has selected.
+#[derive(Debug)]
+pub enum RouteRule {
+    /// `discard CONDITION`.
+    Discard(Expr),
+    /// `aggregate PREFIXES at ROUTERS [from CONDITION]`, or
+    /// `advertise PREFIXES at ROUTERS [to CONDITION] while|unless PREFIXES [from CONDITION]`.
+    Dependency { prefixes: Expr, routers: Expr, advertisement: Option<Advertisement>, routes: Option<Expr> },
+}
+
+#[derive(Debug)]
+pub struct Advertisement {
+    pub links: Option<Expr>,
+    /// False for `unless`.
+    pub needs_route: bool,
+    pub probes: Expr,
 }
 
 /// What a condition reads of a tag set or sequence.
@@ -242,6 +262,7 @@ impl ExprKind {
             Self::Property(_, property) => return format!("the `{}` of a component", property.as_str()),
             Self::Call(call) => return format!("`{}(...)`", call.callee.text),
             Self::Error => "a syntax error",
+            Self::RouteRule(_) => "a rule",
             Self::Integer(_) => "an integer",
             Self::Symbol(_) => "a quoted symbol",
             Self::Range(..) => "a range",

@@ -291,9 +291,11 @@ impl Parser<'_> {
 
     fn append_denial(&mut self, denials: &mut Vec<(Expr, RelativeSpan)>) -> Option<()> {
         let start = self.peek_token(0).span;
-        if self.consume_if("deny") {
-            let denial = (self.parse_denied_condition()?, self.close_span(start));
-            if self.is_at("deny") || self.is_at("}") {
+        let is_route_rule = self.is_at_route_rule();
+        if is_route_rule || self.consume_if("deny") {
+            let rule = if is_route_rule { self.parse_route_rule() } else { self.parse_denied_condition() };
+            let denial = (rule?, self.close_span(start));
+            if self.is_at("deny") || self.is_at("}") || self.is_at_route_rule() {
                 denials.push(denial);
                 return Some(());
             }

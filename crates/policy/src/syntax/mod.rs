@@ -8,6 +8,7 @@ mod line_blocks;
 mod literal;
 mod parser;
 mod prefix_entries;
+mod route_rule;
 mod segment;
 
 pub use lexer::{Token, TokenKind};

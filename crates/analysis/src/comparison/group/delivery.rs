@@ -41,6 +41,12 @@ impl GroupComparison<'_> {
             outcomes.peek().is_some() && outcomes.all(|outcome| outcome != PacketOutcome::Dropped)
         };
         let (mut lost, mut repaired, mut dropped, mut diverted) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let is_new_discard = |router| {
+            let (new, mut ends) = (&self.forwardings[NEW], forest.list_endpoints(router));
+            forest.ends_only_at(router, |end| new.delivers_at(end) || new.discards_by_rule(end))
+                && ends.any(|end| new.discards_by_rule(end))
+        };
+        let mut discarded = Vec::new();
         let (mut origin_changed_count, mut unreachable_count) = (0, 0);
         let (mut reassigned, mut owner_changes) = (Vec::new(), OwnerChangeCache::default());
         for &ids in router_pairs {
@@ -54,7 +60,7 @@ impl GroupComparison<'_> {
             if old_forest.has_route(old) && !forest.has_route(router) {
                 (if is_repaired { &mut repaired } else { &mut lost }).push(Violation::new(router));
             } else if is_dropped && !(is_filtered && is_discarded(router)) {
-                dropped.push(Violation::new(router));
+                (if is_new_discard(router) { &mut discarded } else { &mut dropped }).push(Violation::new(router));
             }
             unreachable_count += u64::from(is_dropped && old_forest.is_delivered(old));
             let Some((has_other_endpoint, owner_change)) =
@@ -81,7 +87,11 @@ impl GroupComparison<'_> {
             let prefixes = self.select_members(|member| inventory.find_destination(&member.prefix).is_some());
             self.count_findings(FindingKind::Loss, &prefixes, &repaired, false, &mut counts.lost);
         }
-        if origin_changed_count + unreachable_count > 0 || !diverted.is_empty() || !dropped.is_empty() {
+        if origin_changed_count + unreachable_count > 0
+            || !diverted.is_empty()
+            || !dropped.is_empty()
+            || !discarded.is_empty()
+        {
             let prefixes = self.select_members(|member| self.context.prefixes.has_packets(member));
             counts.origin_changed_count += origin_changed_count * prefixes.len() as u64;
             counts.unreachable_count += unreachable_count * prefixes.len() as u64;
@@ -90,6 +100,7 @@ impl GroupComparison<'_> {
             let looping = dropped.extract_if(.., |violation| ends_in_loop(violation.router)).collect_vec();
             self.count_findings(FindingKind::Loop, &prefixes, &looping, true, &mut counts.looping);
             self.count_findings(FindingKind::Loss, &prefixes, &dropped, true, &mut counts.dropped);
+            self.count_findings(FindingKind::Discard, &prefixes, &discarded, true, &mut counts.discarded);
             self.count_findings(FindingKind::Diversion, &prefixes, &diverted, true, &mut counts.diverted);
         }
     }

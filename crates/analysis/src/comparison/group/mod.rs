@@ -234,8 +234,10 @@ impl<'a> GroupComparison<'a> {
                 |side: usize| ids[side].map_or(Selection::Prohibited, |id| self.forwardings[side].get_route(id));
             let list_branches =
                 |side: usize| ids[side].map(|id| self.forwardings[side].list_branch_arcs(id)).unwrap_or_default();
+            let is_discarding = |side: usize| ids[side].is_some_and(|id| self.forwardings[side].discards_route(id));
             (is_checked(OLD) || is_checked(NEW))
                 && (pair.classify_change(**ids, [OLD, NEW].map(get_route)).is_some()
+                    || is_discarding(OLD) != is_discarding(NEW)
                     || pair.find_changed_branch(&[OLD, NEW].map(list_branches)).is_some())
         };
         let routers = router_pairs

@@ -20,10 +20,20 @@ pub(super) fn has_rejected_policy(inputs: &Inputs) -> bool {
         || steps.any(|step| matches!(&step.kind, ScriptLineKind::Rollout(sources) if compile(sources).is_ok_and(|policy| !is_accepted(&policy))))
 }
 
+/// Fails if `policy` has a rule that only the engine runs.
+pub(super) fn reject_route_rules(policy: &Policy) -> anyhow::Result<()> {
+    ensure!(
+        policy.program.route_tests.is_empty(),
+        "`discard`, `aggregate` and `advertise` need an accepted policy and `--protocol ordered`"
+    );
+    Ok(())
+}
+
 /// Returns the stable state that `policy`, which may be rejected, reaches in synchronous rounds.
 pub(super) fn converge_policy(policy: Arc<Policy>, network: &Network) -> anyhow::Result<engine::Simulation> {
     let policy = super::input::fit_policy(policy, network, true)?;
     print_policy_warnings(&policy, network);
+    reject_route_rules(&policy)?;
     let (model, timeout) = (Model::new(policy, network.clone())?, Timeout::default().to_duration());
     let simulation =
         Simulation::converge(model.into(), Options { seed: 0, timeout: Some(timeout) }, &Progress::default());
@@ -57,6 +67,7 @@ pub(super) fn run_phases(
     events.validate(model.network(), &[&model.policy().program], |policy| {
         allows_unsafe || metaroute_prover::is_accepted(policy)
     })?;
+    reject_route_rules(model.policy())?;
     let mut scenario = Scenario::new(model.network().clone(), model.compiled_policy().clone(), 1);
     scenario.allows_unsafe = allows_unsafe;
     let converge_model = |model| Simulation::converge(model, options, progress);
@@ -80,6 +91,7 @@ pub(super) fn run_phases(
         }
         let policy = scenario.policy.clone();
         scenario.apply_phase(&events.file, phase)?;
+        reject_route_rules(scenario.policy.load_policy())?;
         let model = Arc::new(Model::build(scenario.policy.clone(), scenario.network.clone(), None)?);
         simulation = run_phase(&scenario, &|| match Arc::ptr_eq(&scenario.policy, &policy) {
             true => simulation.apply_network(model.clone(), progress),

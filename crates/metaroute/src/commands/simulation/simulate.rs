@@ -161,6 +161,9 @@ impl Arguments {
         });
         let networks = networks.expect("the scope has run its task");
         let ((policy, base), network, base_network) = (policies?, networks.0?, networks.1?);
+        if self.allow_unsafe && !metaroute_prover::is_accepted(&policy) {
+            plain::reject_route_rules(&policy)?;
+        }
         let policy = Arc::new(CompiledPolicy::new(fit_policy(policy, &network, self.allow_unsafe)?));
         let base = (base.is_some() || base_network.is_some()).then(|| BaseVersion {
             policy: base.map_or_else(|| policy.clone(), |base| CompiledPolicy::new(base).into()),

@@ -112,10 +112,15 @@ impl Locations {
 impl CompiledPolicy {
     /// The result keeps the terms in memory too, so that the conversion of a later version finds them.
     pub fn encode<N: EncodedNode>(&self) -> Encoded<N> {
-        let Rules { terms: Terms { parts, originations, rule_count }, known_members } = &*self.rules;
+        let Rules { terms: Terms { parts, originations, route_tests, rule_count }, known_members } = &*self.rules;
         let (lists, list_hashes) = lists::encode_lists(self.prefix_lists());
         let always = create_constant(true);
-        let rules = parts.iter().chain(originations).map(|action| (always.clone(), action.clone())).collect_vec();
+        let rules = parts
+            .iter()
+            .chain(originations)
+            .chain(route_tests)
+            .map(|action| (always.clone(), action.clone()))
+            .collect_vec();
         let parts = [
             Encoded::from_bytes(self.declarations.encode()),
             lists,
@@ -136,9 +141,10 @@ impl CompiledPolicy {
         let unslotted_lists = lists.clone().filter(|(_, list)| list.slot().is_none()).collect();
         let rules: Vec<RuleTerm> = terms::TermDecoder::new(unslotted_lists).decode_run(rules)?;
         let mut parts = rules.into_iter().map(|(_, action)| action).collect_vec();
-        (parts.len() + 1 == 2 * known_members.len()).then_some(())?;
+        let route_tests =
+            parts.split_off((2 * known_members.len()).checked_sub(1).filter(|&count| count <= parts.len())?);
         let originations = parts.split_off(known_members.len());
-        let rules = Rules { terms: Terms { parts, originations, rule_count }, known_members };
+        let rules = Rules { terms: Terms { parts, originations, route_tests, rule_count }, known_members };
         let prefix_lists = lists.map(|(_, list)| list.clone()).collect();
         Some(Self::from_decoded(
             declarations,

@@ -40,12 +40,15 @@ pub enum Part {
     Extend(ComponentId),
     /// As `Extend`, but valid for a route of any origin.
     ExactExtend(ComponentId),
+    /// One of [`crate::Program::route_tests`], for a router. Its statement prohibits the routes that pass.
+    RouteTest(usize),
 }
 
 /// Specializes one [`Part`], and keeps each distinct result once.
 pub struct Specializer<'a> {
     translator: &'a Translator,
     part_index: usize,
+    term: &'a ActionTerm,
     /// An attribute whose value is in the neighbor's set.
     known_member: Option<Operand>,
     /// The input of `known_member`, which any action may read.
@@ -64,12 +67,14 @@ impl<'a> Specializer<'a> {
 
     pub fn new(translator: &'a Translator, part: Part) -> Self {
         let (part_index, known_member) = match part {
-            Part::Denials => (translator.components.len(), None),
+            Part::Denials | Part::RouteTest(_) => (translator.components.len(), None),
             Part::Extend(id) => (id, translator.rules.known_members[id]),
             Part::ExactExtend(id) => (id, None),
         };
+        let terms = &translator.rules.terms;
         Self {
             translator,
+            term: if let Part::RouteTest(index) = part { &terms.route_tests[index] } else { &terms.parts[part_index] },
             part_index,
             known_member,
             implicit_inputs: known_member.map_or(0, get_input_bit),
@@ -85,8 +90,7 @@ impl<'a> Specializer<'a> {
     #[inline]
     pub fn specialize(&mut self, read: &impl Fn(Operand) -> Value) -> StatementId {
         poll_cancellation();
-        let translator = self.translator;
-        self.specialize_action(&translator.rules.terms.parts[self.part_index], &Site::new(translator, read, None))
+        self.specialize_action(self.term, &Site::new(self.translator, read, None))
     }
 
     pub fn get_statement(&self, id: StatementId) -> &Shared<Statement> {

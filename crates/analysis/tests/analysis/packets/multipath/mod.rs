@@ -1,4 +1,4 @@
-//! Verdicts, loads and sweeps under `multipath`, against an enumeration of all paths.
+//! Verdicts, loads and sweeps under `multipath` and under the rules that read selected routes, against an enumeration of all paths.
 
 mod paths;
 
@@ -30,6 +30,7 @@ struct Configuration {
     /// The ends of each link, and its cells `relation,delay_us,bandwidth_mbps`.
     links: Vec<([usize; 2], String)>,
     has_parallel_links: bool,
+    has_route_rules: bool,
     destinations: String,
     demands: String,
     algebra: &'static str,
@@ -37,7 +38,7 @@ struct Configuration {
 }
 
 impl Configuration {
-    fn generate(rng: &mut TestRng, max_router_count: usize) -> Self {
+    fn generate(rng: &mut TestRng, max_router_count: usize, has_route_rules: bool) -> Self {
         let (router_count, has_parallel_links) = (rng.random_range(6..max_router_count), rng.random_bool(0.3));
         let prefixes = (0..5).flat_map(|id| [format!("10.{id}.0.0/16"), format!("10.{id}.1.0/24")]).collect_vec();
         let mut choose_routers = |max_count| {
@@ -50,7 +51,11 @@ impl Configuration {
             demands.extend(choose_routers(5).iter().map(|id| format!("n{id},{prefix},{}\n", 5 + id % 7)));
         }
         let (links, rules, algebra) = (Vec::new(), Vec::new(), ALGEBRAS[rng.random_range(0..5)]);
-        let mut result = Self { router_count, links, has_parallel_links, destinations, demands, algebra, rules };
+        let mut result =
+            Self { router_count, links, has_parallel_links, has_route_rules, destinations, demands, algebra, rules };
+        if has_route_rules && rng.random() {
+            result.algebra = ALGEBRAS[5];
+        }
         (1..router_count).chain(2..router_count).for_each(|router| result.add_link(rng, router));
         (0..rng.random_range(1..10)).for_each(|_| result.add_rule(rng));
         result
@@ -67,7 +72,29 @@ impl Configuration {
         }
     }
 
+    /// A rule watches only a longer prefix, or one with a higher second octet, so there is no cycle.
+    fn generate_route_rule(&self, rng: &mut TestRng) -> String {
+        let (octet, hop_count) = (rng.random_range(0..4), rng.random_range(1..5));
+        let routers = (0..self.router_count).filter(|&id| id == octet || rng.random_bool(0.3));
+        let routers = format!("router.name in [{}]", routers.map(|id| format!("\"n{id}\"")).join(", "));
+        match rng.random_range(0..4) {
+            0 => {
+                format!("discard {routers} and route.hops >= {} and prefix in [10.{octet}.0.0/16 ge 16]", hop_count - 1)
+            }
+            1 => format!("aggregate 10.{octet}.0.0/16 at true from route.hops <= {hop_count}"),
+            choice => format!(
+                "advertise 10.{octet}.1.0/24 at {routers} {} 10.{}.0.0/16 from route.hops <= {hop_count}",
+                if choice == 2 { "while" } else { "unless" },
+                octet + 1
+            ),
+        }
+    }
+
     fn add_rule(&mut self, rng: &mut TestRng) {
+        if self.has_route_rules && rng.random() {
+            let rule = self.generate_route_rule(rng);
+            return self.rules.push(rule);
+        }
         let (ends, side) = (self.links.choose(rng).unwrap().0, rng.random_range(0..2));
         let session =
             if rng.random() { format!(" and neighbor.name == \"n{}\"", ends[1 - side]) } else { String::new() };
@@ -106,6 +133,11 @@ impl Configuration {
     fn build_policy(&self) -> Arc<Sources> {
         create_policy(self.algebra, &self.rules.join("\n"))
     }
+}
+
+/// Calls `run` with each seed twice: for a policy without `discard`, `aggregate` and `advertise`, and for one with them.
+fn for_each_case(seed_count: u64, mut run: impl FnMut(u64, bool)) {
+    for_each_seed(seed_count, |seed| [false, true].into_iter().for_each(|has_route_rules| run(seed, has_route_rules)));
 }
 
 fn create_policy(algebra: &str, rules: &str) -> Arc<Sources> {
@@ -152,8 +184,8 @@ fn assert_assertions(results: &[AssertionResult], old: Option<&Enumeration>, new
 #[test]
 fn loads_and_assertions_match_the_enumeration() {
     let mut branch_count = 0;
-    for_each_seed(150, |seed| {
-        let configuration = Configuration::generate(&mut create_rng(seed), 40);
+    for_each_case(150, |seed, has_route_rules| {
+        let configuration = Configuration::generate(&mut create_rng(seed), 40, has_route_rules);
         let (network, policy) = (configuration.build_network(), configuration.build_policy());
         let expected = Enumeration::new(&network, &policy);
         branch_count += expected.next_hops.values().filter(|hops| hops.len() > 1).count();
@@ -173,9 +205,9 @@ fn loads_and_assertions_match_the_enumeration() {
 
 #[test]
 fn comparison_matches_the_enumeration() {
-    for_each_seed(600, |seed| {
+    for_each_case(600, |seed, has_route_rules| {
         let rng = &mut create_rng(seed);
-        let base = Configuration::generate(rng, 70);
+        let base = Configuration::generate(rng, 70, has_route_rules);
         let (mut changed, old_network) = (base.clone(), base.build_network());
         let network = if changed.apply_random_edit(rng) { changed.build_network() } else { old_network.clone() };
         let states = [(&old_network, &base.build_policy()), (&network, &changed.build_policy())];
@@ -215,9 +247,9 @@ fn comparison_matches_the_enumeration() {
 /// Unlike [`compare_states`], a dry run repairs the tables of its base.
 #[test]
 fn repaired_tables_give_the_verdict_of_the_enumeration() {
-    for_each_seed(300, |seed| {
+    for_each_case(300, |seed, has_route_rules| {
         let rng = &mut create_rng(seed);
-        let base = Configuration::generate(rng, 70);
+        let base = Configuration::generate(rng, 70, has_route_rules);
         let (mut changed, old_network) = (base.clone(), base.build_network());
         let network = if changed.apply_random_edit(rng) { changed.build_network() } else { old_network.clone() };
         let (base_policy, policy) = (base.build_policy(), changed.build_policy());
@@ -236,8 +268,8 @@ fn repaired_tables_give_the_verdict_of_the_enumeration() {
 
 #[test]
 fn packets_survive_only_if_every_branch_does() {
-    for_each_seed(60, |seed| {
-        let mut configuration = Configuration::generate(&mut create_rng(seed), 16);
+    for_each_case(60, |seed, has_route_rules| {
+        let mut configuration = Configuration::generate(&mut create_rng(seed), 16, has_route_rules);
         configuration.links = configuration.links.into_iter().unique_by(|link| link.0).collect();
         let (network, policy) = (configuration.build_network(), configuration.build_policy());
         let failures = list_failures(&network, &configuration).into_iter().take(configuration.links.len());
@@ -266,9 +298,9 @@ fn list_failures(network: &Network, configuration: &Configuration) -> Vec<(Strin
 
 #[test]
 fn sweeps_match_the_enumeration_of_each_failure() {
-    for_each_seed(80, |seed| {
+    for_each_case(80, |seed, has_route_rules| {
         let rng = &mut create_rng(seed);
-        let mut changed = Configuration::generate(rng, 16);
+        let mut changed = Configuration::generate(rng, 16, has_route_rules);
         changed.links = changed.links.into_iter().unique_by(|link| link.0).collect();
         let (network, base) = (changed.build_network(), (seed % 2 == 0).then(|| changed.build_policy()));
         changed.add_rule(rng);

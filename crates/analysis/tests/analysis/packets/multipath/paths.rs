@@ -14,8 +14,9 @@ pub(super) const ASSERTIONS: &str = "reachable
     avoid region=y
     max delay_us 9
     max hops 3 from region!=z
-    valley-free";
-pub(super) const LINE_COUNT: u32 = 7;
+    valley-free
+    discarded from region=y";
+pub(super) const LINE_COUNT: u32 = 8;
 
 /// A prefix and a router name.
 pub(super) type Pair = (IpNet, String);
@@ -28,6 +29,7 @@ pub(super) struct PacketPath {
     shares: Vec<f64>,
     has_match: bool,
     pub(super) is_delivered: bool,
+    is_discarded: bool,
 }
 
 impl PacketPath {
@@ -59,6 +61,7 @@ impl Enumeration {
         let list_arcs = |router: RouterId, destination: DestinationId| {
             let ties = ties[destination.index()].iter().copied().filter(|&arc| network.get_receiver(arc) == router);
             let arcs = oracle.get_route(router, destination)?.arc.into_iter().chain(ties);
+            let arcs = arcs.filter(|_| !oracle.is_discarding(&program, router, destination));
             Some(arcs.take(multipath.map_or(usize::MAX, |own| own.max_link_count)).collect_vec())
         };
         let get_weight = |arc| match multipath.and_then(|own| own.weight) {
@@ -78,6 +81,7 @@ impl Enumeration {
                 shares: vec![],
                 has_match: false,
                 is_delivered: false,
+                is_discarded: false,
             };
             let (mut pending, mut paths) = (vec![(router, first)], Vec::new());
             while let Some((last, mut path)) = pending.pop() {
@@ -94,15 +98,21 @@ impl Enumeration {
                 }
                 if found.as_ref().is_none_or(Vec::is_empty) {
                     path.has_match = found.is_some();
-                    path.is_delivered =
-                        path.has_match && network.get_originations(destination).iter().any(|own| own.router == last);
+                    let found = matches.iter().copied().find(|&id| oracle.get_route(last, id).is_some());
+                    let has_rule = found.is_some_and(|id| oracle.is_discarding(&program, last, id));
+                    path.is_delivered = path.has_match
+                        && !has_rule
+                        && network.get_originations(destination).iter().any(|own| own.router == last);
+                    path.is_discarded = has_rule || (found.is_some_and(|id| id != destination) && !path.is_delivered);
                     paths.push(path);
                 }
             }
             result.paths.insert((prefix, get_name(router)), paths);
             if let Some(arcs) = list_arcs(router, destination) {
-                let next_hops = arcs.iter().map(|&arc| network.get_sender(arc)).unique().pad_using(1, |_| router);
-                result.next_hops.insert((prefix, get_name(router)), next_hops.map(get_name).collect());
+                let arcs = oracle.get_route(router, destination).unwrap().arc.into_iter().chain(arcs);
+                let next_hops = arcs.map(|arc| network.get_sender(arc)).unique().pad_using(1, |_| router);
+                let discard = oracle.is_discarding(&program, router, destination).then(|| "discard".to_owned());
+                result.next_hops.insert((prefix, get_name(router)), next_hops.map(get_name).chain(discard).collect());
             }
         }
         result
@@ -134,6 +144,7 @@ impl Enumeration {
             4 => regions.trim_matches('y').contains('y').then_some(0),
             5 => Some(self.sum_delays(path)).filter(|&delay| delay > 9),
             6 => Some(path.arcs.len() as u64).filter(|&count| count > 3 && !regions.starts_with('z')),
+            8 => (!path.is_discarded && regions.starts_with('y')).then_some(0),
             _ => (has_valley && self.next_hops.contains_key(pair)).then_some(0),
         }
     }
