@@ -1,12 +1,13 @@
 //! The stable state of all routers for some destinations.
 
+use crate::block::Block;
 use crate::discards::update_discards;
 use crate::graph::Graph;
 use crate::packet_tables::derive_packet_table;
 use crate::parallel_run::{ClassResult, ParallelRun};
 use crate::recheck::recheck_table;
-use crate::{ClassId, Classes, FibEntry, Model, Progress, Selection, Table, Totals, Violation};
-use metaroute_network::{DestinationId, RouterId};
+use crate::{ClassId, Classes, FibEntry, IndexSet, LANE_COUNT, Model, Progress, Selection, Table, Totals, Violation};
+use metaroute_network::{ArcId, DestinationId, RouterId};
 use std::sync::{Arc, OnceLock};
 
 /// Converged and audited tables. Clones and successors share the tables that they have in common.
@@ -133,6 +134,27 @@ impl Simulation {
     /// Returns the selection of `router`, which is prohibited if `destination` is not simulated.
     pub fn get_selection(&self, router: RouterId, destination: DestinationId) -> Selection {
         self.find_routes(destination).map_or(Selection::Prohibited, |table| table.get_selection(router))
+    }
+
+    /// For each of `routes`, which must be learned, returns the other arcs that offer a route of the same rank. Without
+    /// `multipath` a table has only those that are parallel to the selected one, so this recomputes the weights around each router.
+    pub fn list_equal_offers(&self, routes: &[(DestinationId, RouterId)]) -> Vec<Vec<ArcId>> {
+        let (model, graph) = (&*self.model, &*self.graph);
+        let get_class = |&(destination, _): &(DestinationId, _)| self.get_class(destination).expect("it is simulated");
+        let (class_ids, mut results) =
+            (IndexSet::from_iter(routes.iter().map(get_class)), vec![Vec::new(); routes.len()]);
+        let mut block = None;
+        for class_ids in Vec::from_iter(class_ids).chunks(LANE_COUNT) {
+            let block = block.get_or_insert_with(|| Block::new(model, graph));
+            let tables: Vec<_> = class_ids.iter().map(|class| self.tables[class.index()].clone()).collect();
+            block.load_overlay((model, graph), (&self.classes, class_ids), Arc::new(tables), u64::MAX);
+            for (route, result) in routes.iter().zip(&mut results) {
+                if let Some(lane) = class_ids.iter().position(|&class| class == get_class(route)) {
+                    *result = block.list_equal_offers((model, graph), route.1, lane);
+                }
+            }
+        }
+        results
     }
 
     /// Returns [`Self::get_selection`] with the way in which `router` forwards by it.

@@ -129,3 +129,23 @@ fn bird_export_names_what_it_cannot_express() {
     let body = "lex(multipath(distance(max = 9) { originate origin.cost  extend add 1 }, max = 3), igp)";
     assert!(export(&format!("{body} attribute origin.cost: 0..9")).contains("originations differ in rank"));
 }
+
+#[test]
+fn single_path_verdict_warns_of_a_tie_that_it_makes_or_breaks() {
+    let directory = TempDir::new().unwrap();
+    let list_warnings = |body, metrics: [u32; 2]| {
+        let (policy, [base, network]) = (write_policy(&directory, "p.mr", body), metrics.map(write_network));
+        let report =
+            run_json(0, &[&"simulate", &policy, &"--base-network", &base.path(), &"--network", &network.path()]);
+        report["warnings"].to_string()
+    };
+    let tie =
+        "a tie on the path of 1 large demand (60 Gb/s), such as at inlet to 198.51.100.1/32 between moor and tarn";
+    for (metrics, verb) in [([30, 10], "makes"), ([5, 10], "makes"), ([10, 30], "breaks"), ([10, 5], "breaks")] {
+        let warnings = list_warnings("igp", metrics);
+        assert!(warnings.contains(&format!("{verb} {tie}")) && warnings.matches("a tie").count() == 1, "{warnings}");
+    }
+    for (body, metrics) in [("igp", [10, 10]), ("igp", [30, 5]), ("multipath(igp, max = 2)", [30, 10])] {
+        assert_eq!(list_warnings(body, metrics), "[]");
+    }
+}

@@ -17,6 +17,7 @@ mod route_limits;
 mod side;
 mod side_checks;
 mod side_traffic;
+mod tie_changes;
 mod traffic;
 
 use crate::assertions::AssertionOutputs;
@@ -120,6 +121,7 @@ fn compare_with_base(
         unused_originations: list_unused_originations(&pair, &prefixes),
         traffic: TrafficOutput::from_changes(&pair, [&old, &new], demand_changes, redivided),
         traffic_of_base_demands: TrafficOutput::from_base_demands(&pair, [&old, &new]),
+        tie_changes: tie_changes::TieChanges::new(&pair, [&old, &new]),
         has_delays: comparison.delay_index.is_some(),
         removes_demands: old.has_traffic() && !new.has_traffic(),
         removed_routers: pair

@@ -29,6 +29,7 @@ pub struct ComparisonOutput {
     pub(super) traffic: Option<TrafficOutput>,
     /// Both versions under the demands of the base, if those differ.
     pub(super) traffic_of_base_demands: Option<TrafficOutput>,
+    pub(super) tie_changes: super::tie_changes::TieChanges,
     /// Equal in every slice, like the next fields.
     pub(super) has_delays: bool,
     pub(super) removes_demands: bool,
@@ -110,6 +111,7 @@ impl ComparisonOutput {
         ];
         matrices.into_iter().flatten().for_each(|(traffic, other)| traffic.merge(other));
         self.counts.merge(other.counts);
+        self.tie_changes.merge(other.tie_changes);
         if let Some((counts, other)) = self.route_counts.as_mut().zip(other.route_counts) {
             counts.merge(other);
         }
@@ -192,7 +194,10 @@ impl ComparisonOutput {
             assertions: results,
             traffic: traffic.map(TrafficComparison::summarize_traffic),
             overloads: overloads.unwrap_or_default(),
-            warnings: describe_rejected_originations(self.rejected_originations.finish()).into_iter().collect(),
+            warnings: describe_rejected_originations(self.rejected_originations.finish())
+                .into_iter()
+                .chain(self.tie_changes.format_warnings())
+                .collect(),
             base_dropped_rate: traffic.map_or(0, TrafficComparison::get_base_dropped_rate),
             reassignment,
             findings,

@@ -4,10 +4,12 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Demand, DestinationId, Network, Rate, RouterId};
 use metaroute_selector::PrefixTree;
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap, sync::OnceLock};
 
 /// The fraction that stands for all addresses of a target.
 const WHOLE: u64 = 1 << 63;
+
+pub(crate) const LARGEST_DEMAND_COUNT: usize = 256;
 
 /// The part of a target's demands from `start` to `end`, in fractions of [`WHOLE`].
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,6 +42,7 @@ pub(crate) struct DemandIndex {
     shares: Vec<Share>,
     /// The sum of all demands, including those that no prefix matches.
     pub(crate) total_rate: Rate,
+    largest_demands: OnceLock<Vec<(usize, Demand)>>,
 }
 
 impl DemandIndex {
@@ -64,7 +67,18 @@ impl DemandIndex {
             router_ids: names.map(|name| network.find_router(name)).collect(),
             offsets,
             shares: shares.iter().map(|&(_, share)| share).collect(),
+            largest_demands: OnceLock::new(),
             total_rate: rows.map(|demand| demand.rate).sum(),
+        })
+    }
+
+    /// Returns the [`LARGEST_DEMAND_COUNT`] largest positive demands, each with the index of its prefix.
+    pub(crate) fn load_largest_demands(&self) -> &[(usize, Demand)] {
+        self.largest_demands.get_or_init(|| {
+            let indexes = self.offsets.iter().tuple_windows().positions(|(start, end)| start < end);
+            let demands = indexes.flat_map(|index| self.list_demands(index).map(move |(_, demand)| (index, demand)));
+            let get_key = |&(index, demand): &(usize, Demand)| (Reverse(demand.rate), index, demand.router);
+            demands.filter(|(_, demand)| demand.rate > 0).k_smallest_by_key(LARGEST_DEMAND_COUNT, get_key).collect()
         })
     }
 

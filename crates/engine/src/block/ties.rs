@@ -3,10 +3,11 @@
 use super::kernel::{Kernel, Variant, dispatch_kernel};
 use super::{Block, Candidate, NO_ROUTES};
 use crate::Model;
-use crate::graph::Graph;
+use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LaneMask, Simd, Word};
 use crate::table::FIRST_ARC_SLOT;
 use crate::ties::TieUpdate;
+use metaroute_network::{ArcId, RouterId};
 
 /// The bit of an arc, and the lanes in which its tie is to be found.
 pub(crate) type DirtyArc = (u32, LaneMask);
@@ -42,6 +43,32 @@ impl Block {
         self.find_ties((model, graph), arcs)
     }
 
+    /// Returns each arc of `router` that offers a route of the rank of its learned one in `lane`, whatever its bundle. The
+    /// block must have an overlay.
+    pub(crate) fn list_equal_offers(
+        &mut self,
+        (model, graph): (&Model, &Graph),
+        router: RouterId,
+        lane: usize,
+    ) -> Vec<ArcId> {
+        let (network, node, lanes) = (model.network(), graph.get_node(router), 1 << lane);
+        let arcs = network.get_incoming_arcs(router);
+        self.restore_node(model, graph, node, lanes);
+        let usable = (FIRST_ARC_SLOT..)
+            .zip(arcs)
+            .filter(|&(slot, _)| graph.find_incoming_edge(node, slot, model.layout.slot_mask).is_some());
+        let is_tie = |&(slot, &arc): &(u32, &ArcId)| {
+            let lanes = self.restore_node(model, graph, graph.get_node(network.get_sender(arc)), lanes);
+            let (routes, scratch) = (&self.state.routes, &mut self.state.scratch);
+            lanes != 0
+                && 0 != crate::simd::with_simd!(|simd| {
+                    Kernel::<_, super::kernel::Constants<0, 0, false>>::new(simd, model, graph, &self.inputs)
+                        .find_tied_lanes(routes, scratch, (node, slot), lanes)
+                })
+        };
+        usable.filter(is_tie).map(|(_, &arc)| arc).collect()
+    }
+
     /// Returns one update for each of `arcs`, which may repeat, sorted by bit.
     pub(crate) fn find_ties(&mut self, (model, graph): (&Model, &Graph), mut arcs: Vec<DirtyArc>) -> Vec<TieUpdate> {
         arcs.sort_unstable_by_key(|&(bit, _)| bit);
@@ -54,38 +81,49 @@ impl Block {
 impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     #[inline(always)]
     fn find_ties(self, routes: &[Word], scratch: &mut [Word], arcs: &[DirtyArc]) -> Vec<TieUpdate> {
-        let (simd, (offered, scratch)) = (self.simd, scratch.split_at_mut(self.model.layout.word_count));
-        let mut updates = Vec::with_capacity(arcs.len());
+        let (simd, mut updates) = (self.simd, Vec::with_capacity(arcs.len()));
         for &(bit, lanes) in arcs {
             let bundle = self.graph.format.bundles.get_bundle(bit);
             let (node, slot) = (self.graph.get_node(bundle.receiver), bundle.first_slot + bit - bundle.bits.start);
             let row = self.get_row(routes, node);
             let slots = simd.mask_and_add(&row[self.last_key_index()], self.slot_mask, 0);
             let [start, end] = [0, bundle.bits.len() as u64].map(|offset| u64::from(bundle.first_slot) + offset);
-            let mut tied_lanes = lanes
+            let bundle_lanes = lanes
                 & !simd.compare_less(&slots, &simd.mask_and_add(&slots, 0, start))
-                & simd.compare_less(&slots, &simd.mask_and_add(&slots, 0, end))
-                & !self.find_slot_lanes(row, slot);
-            let edge = self.graph.find_incoming_edge(node, slot, self.slot_mask).filter(|_| tied_lanes != 0);
-            let edge = edge.map(|index| (index, self.get_row(routes, self.graph.incoming.edges[index].node)));
-            if let Some((_, source)) = edge {
-                // Every extension makes a route worse.
-                tied_lanes &= self.compare_ranks(source, row);
-            }
-            match edge.filter(|_| tied_lanes != 0) {
-                None => tied_lanes = 0,
-                Some((index, source)) => {
-                    let offer = self.extend(&self.graph.incoming, index, source, tied_lanes, scratch);
-                    offered.fill(NO_ROUTES);
-                    tied_lanes &= self.accept_offer(offered, &offer);
-                    for ((own, offered), &mask) in row.iter().zip(&*offered).zip(&self.model.tie_masks) {
-                        tied_lanes &=
-                            simd.compare_equal(&simd.mask_and_add(own, mask, 0), &simd.mask_and_add(offered, mask, 0));
-                    }
-                }
-            }
+                & simd.compare_less(&slots, &simd.mask_and_add(&slots, 0, end));
+            let tied_lanes = self.find_tied_lanes(routes, scratch, (node, slot), bundle_lanes);
             updates.push(TieUpdate { bit, lanes, tied_lanes });
         }
         updates
+    }
+
+    /// Returns those of `lanes` in which the arc of `node` with `slot` is not selected, and offers a route of the selected rank.
+    #[inline(always)]
+    fn find_tied_lanes(
+        self,
+        routes: &[Word],
+        scratch: &mut [Word],
+        (node, slot): (NodeIndex, u32),
+        lanes: LaneMask,
+    ) -> LaneMask {
+        let (simd, row) = (self.simd, self.get_row(routes, node));
+        let mut lanes = lanes & !self.find_slot_lanes(row, slot);
+        let Some(index) = self.graph.find_incoming_edge(node, slot, self.slot_mask).filter(|_| lanes != 0) else {
+            return 0;
+        };
+        let source = self.get_row(routes, self.graph.incoming.edges[index].node);
+        // Every extension makes a route worse.
+        lanes &= self.compare_ranks(source, row);
+        if lanes == 0 {
+            return 0;
+        }
+        let (offered, scratch) = scratch.split_at_mut(self.model.layout.word_count);
+        let offer = self.extend(&self.graph.incoming, index, source, lanes, scratch);
+        offered.fill(NO_ROUTES);
+        lanes &= self.accept_offer(offered, &offer);
+        for ((own, offered), &mask) in row.iter().zip(&*offered).zip(&self.model.tie_masks) {
+            lanes &= simd.compare_equal(&simd.mask_and_add(own, mask, 0), &simd.mask_and_add(offered, mask, 0));
+        }
+        lanes
     }
 }
