@@ -58,3 +58,15 @@ the others' routes pass through it, and with two levels, who hears whom is not e
 
 `testing/overlay.rs` has BGP's decision process with Floyd and Warshall's distances, and shares nothing with the lowering. The engine
 agrees with it on the packet paths of random networks after events and edits of the policy and the inventory.
+
+## Export to FRR
+
+A condition of a policy reads the route before any change, but a `match` sees the `set`s of earlier entries. A decision tree with all
+changes at its leaves is exact, but doubles with each independent rule. So the rules of a session become a graph, whose entries jump with
+`on-match goto`, and a change is deferred only while a later test can see it.
+
+BGP has no step for the number of reflections before the IGP cost. The MED is the last attribute before it, so each iBGP session adds 1.
+A route map cannot multiply, so a neighbor's own MED leaves no room for that, and is refused; one that `receive` sets is scaled by 256.
+
+The first comparison with real routers found one difference, in the test: after a partition of the IGP, FRR keeps a session until its
+hold timer of 180 s expires.

@@ -79,7 +79,8 @@ impl<'a> Export<'a> {
         };
         if let Some(boundary) = policy.algebra.find_boundary() {
             let diagnostic = Diagnostic::error(boundary.span, "a policy with `external` routers cannot be exported")
-                .with_note("the configurations carry the weight in communities that such a router does not send");
+                .with_note("the configurations carry the weight in communities that such a router does not send")
+                .with_help("`export frr` writes ordinary BGP for a policy that also has an `overlay`");
             return Err(refuse_policy(diagnostic));
         }
         if let Some(overlay) = policy.algebra.find_overlay() {

@@ -9,6 +9,7 @@ use crate::{
     Denial, Operand, Operation, PrefixListId, Span, Value,
 };
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 
 /// The id and the name of the stage.
 pub const STAGE: ComponentId = 0;
@@ -42,11 +43,21 @@ impl Direction {
     }
 }
 
+/// The `NAME` of `as bgp.NAME`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BgpAttribute {
+    LocalPreference,
+    Path,
+    Communities,
+    Med,
+}
+
 /// What a policy does at external routers. As in any extension, `router` is the end of the link that learns the route.
 #[derive(Clone, Debug)]
 pub struct Boundary {
     /// The condition of the first `external`.
     pub span: Span,
+    pub bgp_attributes: BTreeMap<ComponentId, BgpAttribute>,
     /// For each direction, the condition that the sender, or else the receiver, is external.
     pub(crate) is_session: [Condition; 2],
     /// The link attribute with [`AttributeSource::ClosedSession`].

@@ -78,7 +78,7 @@ mod weak_cache;
 mod weight;
 
 pub use algebra::{Algebra, AlgebraKind};
-pub use boundary::{ANNOUNCED, Boundary, Direction, INSIDE, STAGE, STAGE_NAME};
+pub use boundary::{ANNOUNCED, BgpAttribute, Boundary, Direction, INSIDE, STAGE, STAGE_NAME};
 pub use cancellation::{CancelOnDrop, Cancellation, Cancelled, poll_cancellation};
 pub use claims::{ClaimQuery, Claims};
 pub use compile::{

@@ -35,6 +35,10 @@ impl CommunityRange {
         Self::new(&text.split(':').map(parse_field).collect::<Option<SmallVec<[_; 3]>>>()?).ok()
     }
 
+    pub fn fields(&self) -> &[[u32; 2]] {
+        &self.0
+    }
+
     /// Whether it has exactly one community, whose text is then its [`fmt::Display`] form.
     pub fn is_single(&self) -> bool {
         self.0.iter().all(|[first, last]| first == last)

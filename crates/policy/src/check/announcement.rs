@@ -6,20 +6,12 @@ use super::{Checker, Term};
 use crate::boundary::SessionRules;
 use crate::syntax::ast::Call;
 use crate::{
-    ABSENT, Action, Attribute, AttributeId, AttributeSource, ComponentId, ComponentKind, Condition, Diagnostic,
-    Direction, Domain, Operand, Operation, Preference, Scope, Span,
+    ABSENT, Action, Attribute, AttributeId, AttributeSource, BgpAttribute, ComponentId, ComponentKind, Condition,
+    Diagnostic, Direction, Domain, Operand, Operation, Preference, Scope, Span,
 };
 
 /// The number of ASes, and of communities, in an announcement, unless the policy declares the column.
 const DEFAULT_ITEM_COUNT: usize = 64;
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum BgpAttribute {
-    LocalPreference,
-    Path,
-    Communities,
-    Med,
-}
 
 impl BgpAttribute {
     const ALL: [Self; 4] = [Self::LocalPreference, Self::Path, Self::Communities, Self::Med];

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use itertools::{Either, Itertools};
 
-use super::announcement::BgpAttribute;
 use super::base::Signature;
 use super::outline::Rules;
 use super::trace::Relocate;
@@ -16,8 +15,8 @@ use crate::renumbering::Renumbering;
 use crate::syntax::Items;
 use crate::syntax::ast::{Block, Expr, ExprKind, RelativeSpan};
 use crate::{
-    Action, Algebra, AlgebraKind, Attribute, AttributeSource, Boundary, ComponentId, Condition, Denial, Diagnostic,
-    Direction, Domain, Operand, Operation, STAGE, Scope, Span,
+    Action, Algebra, AlgebraKind, Attribute, AttributeSource, BgpAttribute, Boundary, ComponentId, Condition, Denial,
+    Diagnostic, Direction, Domain, Operand, Operation, STAGE, Scope, Span,
 };
 
 /// The rules for sessions that have been checked so far, as they are written.
@@ -242,6 +241,7 @@ impl<'a> Checker<'a> {
             rules,
             denials: std::mem::take(&mut self.sessions.denials),
             claims,
+            bgp_attributes: self.sessions.bindings.iter().map(|(&id, binding)| (id, binding.0)).collect(),
             ends: operand.components.clone().filter_map(list_ends).collect(),
         };
         self.reverse_sent_rules(&mut boundary);

@@ -2,15 +2,18 @@
 
 use crate::commands::warnings::print_policy_warnings;
 use crate::output::{ExitStatus, Output, StatusError, print_diagnostic, start_progress};
+use crate::output_files::OutputDirectory;
 use metaroute_bird::{ExportDirectory, ExportError, ExportReport};
 use metaroute_network::Network;
-use metaroute_policy::Sources;
-use std::path::PathBuf;
+use metaroute_policy::{Policy, Sources};
+use std::path::{Path, PathBuf};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// Write a BIRD configuration for each router
     Bird(BirdArguments),
+    /// Write an FRR configuration for each internal router of a policy with an overlay
+    Frr(FrrArguments),
 }
 
 #[derive(clap::Args)]
@@ -31,18 +34,53 @@ pub(crate) struct BirdArguments {
     finish: bool,
 }
 
+#[derive(clap::Args)]
+pub(crate) struct FrrArguments {
+    /// An accepted policy
+    policy: PathBuf,
+    /// The network directory
+    #[arg(long, value_name = "DIR")]
+    network: PathBuf,
+    #[command(flatten)]
+    output_directory: OutputDirectory,
+}
+
+fn refuse(message: String) -> anyhow::Error {
+    StatusError { status: ExitStatus::NegativeVerdict, message }.into()
+}
+
+fn load_inputs(policy_path: &Path, network_directory: &Path) -> anyhow::Result<(Policy, Network)> {
+    let policy = metaroute_policy::compile_submission(&Sources::load(policy_path)?)?;
+    if !metaroute_prover::is_accepted(&policy) {
+        let report = metaroute_prover::check(&policy).render(false);
+        return Err(refuse(format!("only an accepted policy is exported\n\n{report}")));
+    }
+    let network = Network::load(network_directory)?;
+    print_policy_warnings(&policy, &network);
+    Ok((policy, network))
+}
+
+impl FrrArguments {
+    pub(super) fn run(self, output: Output) -> anyhow::Result<()> {
+        let (policy, network) = load_inputs(&self.policy, &self.network)?;
+        let progress = start_progress("Exporting", None);
+        let export = metaroute_frr::export_policy(&policy, &network).map_err(|error| match error {
+            metaroute_frr::ExportError::Inexpressible(_) => refuse(error.to_string()),
+            error => error.into(),
+        })?;
+        self.output_directory.write_files(export.files.iter().map(|(name, text)| (name, text)))?;
+        drop(progress);
+        export.warnings.iter().for_each(|warning| print_diagnostic(format_args!("Warning: {warning}.")));
+        let (directory, router_count) = (self.output_directory.path.display().to_string(), export.files.len());
+        let report =
+            serde_json::json!({ "directory": directory, "router_count": router_count, "warnings": export.warnings });
+        output.print_report(&report, || format!("Exported to {directory}. Routers to configure: {router_count}."))
+    }
+}
+
 impl BirdArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<()> {
-        let refuse = |message| anyhow::Error::new(StatusError { status: ExitStatus::NegativeVerdict, message });
-        let policy = metaroute_policy::compile_submission(&Sources::load(&self.policy)?)?;
-        if !metaroute_prover::is_accepted(&policy) {
-            return Err(refuse(format!(
-                "only an accepted policy is exported\n\n{}",
-                metaroute_prover::check(&policy).render(false)
-            )));
-        }
-        let network = Network::load(&self.network)?;
-        print_policy_warnings(&policy, &network);
+        let (policy, network) = load_inputs(&self.policy, &self.network)?;
         let progress = start_progress("Exporting", None);
         let directory = ExportDirectory { path: &self.output_directory, force: self.force };
         let report = directory.export_policy(&policy, &network, self.finish).map_err(|error| match error {

@@ -26,6 +26,7 @@ impl Command {
             Self::Generate(arguments) => arguments.run(output)?,
             Self::Import(arguments) => arguments.run(output)?,
             Self::Export(export::Command::Bird(arguments)) => arguments.run(output)?,
+            Self::Export(export::Command::Frr(arguments)) => arguments.run(output)?,
         }
         Ok(ExitStatus::Success)
     }

@@ -1,0 +1,121 @@
+//! The components of a policy as BGP's attributes, and the settings that make BGP rank as the policy does.
+
+use crate::{Refusal, refuse};
+use metaroute_network::{Bindings, Network};
+use metaroute_policy::{
+    ABSENT, AbsentRank, Action, AlgebraKind, BgpAttribute, ComponentId, ComponentKind, Diagnostic, Operand, Operation,
+    Overlay, Policy, Program, Span, Value,
+};
+use std::collections::BTreeSet;
+
+/// The attributes that rank routes, in the order of BGP's decision process.
+const RANKED_ATTRIBUTES: [BgpAttribute; 3] = [BgpAttribute::LocalPreference, BgpAttribute::Path, BgpAttribute::Med];
+/// If the MED also counts reflections, the policy's value is multiplied by this.
+pub(crate) const MED_SCALE: Value = 256;
+
+pub(crate) struct Decision {
+    /// The components before the IGP.
+    pub attributes: Vec<(ComponentId, BgpAttribute)>,
+    pub overlay: Overlay,
+    pub overlay_span: Span,
+    /// Whether each iBGP session adds 1 to the MED, which is the last attribute that BGP compares before the IGP.
+    pub counts_reflections: bool,
+    pub is_missing_med_worst: bool,
+    /// Each local preference that a route can have. FRR can only test it for equality.
+    pub preferences: BTreeSet<Value>,
+}
+
+impl Decision {
+    pub(crate) fn new(policy: &Policy, network: &Network) -> Result<Self, Refusal> {
+        let (Some(boundary), Some(node)) = (policy.algebra.find_boundary(), policy.algebra.find_overlay()) else {
+            let diagnostic =
+                Diagnostic::error(policy.body_span, "FRR cannot express a policy without `external` and `overlay`");
+            return Err(diagnostic
+                .with_help("`export bird` runs other policies, with their weights in communities")
+                .into());
+        };
+        let (AlgebraKind::Overlay(rules), Some((overlay, _))) = (&node.kind, policy.program.find_overlay()) else {
+            unreachable!("`find_overlay` has matched the node")
+        };
+        let (mut attributes, mut remaining, mut is_missing_med_worst) = (Vec::new(), RANKED_ATTRIBUTES.iter(), false);
+        for id in node.children[0].components.clone() {
+            let (component, name) = (&policy.program.components[id], &policy.program.components[id].name);
+            let refuse_with = |subject: &str, help: &str| {
+                Err(Diagnostic::error(component.span, format!("FRR cannot express `{name}`, {subject}"))
+                    .with_help(help)
+                    .into())
+            };
+            let Some(&attribute) = boundary.bgp_attributes.get(&id) else {
+                return refuse_with("which is no BGP attribute", "bind it with `as bgp.NAME`, or remove it");
+            };
+            if attribute == BgpAttribute::Communities && !component.kind.is_unranked_set() {
+                return refuse_with("because BGP does not rank by communities", "write `rank = none`");
+            } else if attribute != BgpAttribute::Communities && !remaining.any(|&next| next == attribute) {
+                return refuse_with(
+                    "at this position",
+                    "BGP compares the local preference, then the AS path, then the MED",
+                );
+            } else if matches!(component.kind, ComponentKind::Sequence { is_simple: true, .. }) {
+                return refuse_with("a simple sequence", "use `sequence`, and a `deny` rule");
+            }
+            match (component.absent, attribute) {
+                (Some(AbsentRank::Worst), BgpAttribute::Med) => is_missing_med_worst = true,
+                (Some(_), _) => {
+                    return refuse_with("which is optional", "remove `optional`; BGP reads a missing MED as 0");
+                }
+                (None, _) => {}
+            }
+            attributes.push((id, attribute));
+        }
+        if attributes.iter().all(|entry| entry.1 != BgpAttribute::Path) {
+            return refuse(node.children[0].span, "an order without `bgp.as_path`");
+        }
+        let counts_reflections = rules.ranks_reflections_first && network.has_reflectors();
+        let (overlay, preferences) = (overlay.clone(), BTreeSet::new());
+        Ok(Self {
+            attributes,
+            overlay,
+            overlay_span: rules.span,
+            counts_reflections,
+            is_missing_med_worst,
+            preferences,
+        })
+    }
+
+    pub(crate) fn find_component(&self, attribute: BgpAttribute) -> Option<ComponentId> {
+        self.attributes.iter().find_map(|&(id, own)| (own == attribute).then_some(id))
+    }
+
+    pub(crate) fn find_attribute(&self, id: ComponentId) -> Option<BgpAttribute> {
+        self.attributes.iter().find_map(|&(own, attribute)| (own == id).then_some(attribute))
+    }
+
+    pub(crate) fn collect_preferences(&mut self, program: &Program, bindings: &Bindings) {
+        let component = self.find_component(BgpAttribute::LocalPreference).map(|id| &program.components[id]);
+        let actions =
+            component.into_iter().flat_map(|own| [&own.originate, &own.extend]).flat_map(Action::list_descendants);
+        for action in actions {
+            match *action {
+                Action::Apply(Operation::Set(Operand::Constant(value)), _) => _ = self.preferences.insert(value),
+                Action::Apply(Operation::Set(operand), _) => {
+                    let values = operand.get_attribute().into_iter().flat_map(|id| bindings.get_column(id));
+                    self.preferences.extend(values.filter(|&&value| value != ABSENT));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the lines of `router bgp`.
+    pub(crate) fn list_settings(&self) -> Vec<&'static str> {
+        let med = if self.overlay.within.is_some() { "bgp deterministic-med" } else { "bgp always-compare-med" };
+        let missing_med = self.is_missing_med_worst.then_some("bgp bestpath med missing-as-worst");
+        [med, "bgp bestpath compare-routerid", "no bgp network import-check"].into_iter().chain(missing_med).collect()
+    }
+
+    /// Returns the setting of each iBGP session that advertises more than the best route. In a full mesh with a total order,
+    /// no router can select any other route of an exit.
+    pub(crate) fn find_add_path(&self) -> Option<&'static str> {
+        self.overlay.within.map(|_| "addpath-tx-all-paths")
+    }
+}

@@ -1,0 +1,190 @@
+//! Compares the tables of real FRR routers with the simulation.
+
+use crate::common::{run_command, write_file};
+use crate::lab::{Router, add_addresses, get_address, get_interface, get_loopback, start_routers};
+use itertools::Itertools;
+use metaroute_engine::{Model, Progress, Selection, Simulation};
+use metaroute_network::{ArcContext, ArcId, DestinationId, Network, NetworkFiles, RouterId};
+use metaroute_policy::{BgpAttribute, ComponentValue, Policy, Sources, Weight, compile};
+use metaroute_testing::Oracle;
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+const TIMEOUT: Duration = Duration::from_secs(180);
+
+pub(crate) struct Comparison {
+    pub(crate) network: Network,
+    policy: Arc<Policy>,
+    routers: Vec<Option<Router>>,
+}
+
+/// Exports `policy` for `files` with addresses. Returns the directory, which has the configurations in `frr`.
+pub(crate) fn export_policy(policy: &Path, files: &NetworkFiles) -> (TempDir, crate::common::CommandOutput) {
+    let directory = TempDir::new().unwrap();
+    add_addresses(files).list_files().iter().for_each(|(name, text)| _ = write_file(&directory, name, text));
+    let output = run_command(&[
+        &"export",
+        &"frr",
+        &policy,
+        &"--network",
+        &directory.path(),
+        &"--out",
+        &directory.path().join("frr"),
+    ]);
+    (directory, output)
+}
+
+impl Comparison {
+    pub(crate) fn start(policy: &Path, files: &NetworkFiles) -> Self {
+        let (directory, output) = export_policy(policy, files);
+        output.assert_status(0);
+        let network = files.parse().unwrap();
+        let routers = start_routers(&network, &directory.path().join("frr")).into_iter().map(Some).collect();
+        Self { network, policy: Arc::new(compile(&Sources::load(policy).unwrap()).unwrap()), routers }
+    }
+
+    /// Takes down every link between the routers of `arc`.
+    pub(crate) fn fail_link(&mut self, arc: ArcId) {
+        let ends @ [receiver, sender] = [self.network.get_receiver(arc), self.network.get_sender(arc)];
+        for &arc in self.network.find_physical_arcs(receiver, sender) {
+            let router = self.routers[receiver.index()].as_ref().unwrap();
+            router.run_tool(&["ip", "link", "set", &get_interface(arc), "down"], "");
+        }
+        let [router, neighbor] = ends.map(|router| self.network.get_router_name(router));
+        self.network.apply(&format!("link-down {router} {neighbor}").parse().unwrap()).unwrap();
+    }
+
+    pub(crate) fn crash_router(&mut self, router: RouterId) {
+        self.network
+            .get_incoming_arcs(router)
+            .to_vec()
+            .into_iter()
+            .filter(|&arc| !self.network.is_session(arc))
+            .collect_vec()
+            .into_iter()
+            .for_each(|arc| self.fail_link(arc));
+        self.routers[router.index()] = None;
+        self.network.apply(&format!("router-crash {}", self.network.get_router_name(router)).parse().unwrap()).unwrap();
+    }
+
+    /// Waits until each router has the simulated routes, and forwards by them.
+    pub(crate) fn assert_agreement(&self) {
+        let model = Arc::new(Model::new(self.policy.clone(), self.network.clone()).unwrap());
+        let simulation =
+            Simulation::converge(model, &self.network.list_destinations().collect_vec(), &Progress::default());
+        let expectation = Expectation { oracle: Oracle::solve(&self.policy.program, &self.network), simulation };
+        let (deadline, mut agreement_count) = (Instant::now() + TIMEOUT, 0);
+        while agreement_count < 2 {
+            std::thread::sleep(Duration::from_secs(1));
+            let mut live_routers =
+                self.network.list_routers().zip(&self.routers).filter_map(|(id, router)| Some((id, router.as_ref()?)));
+            let difference = live_routers.find_map(|(id, router)| expectation.find_difference(id, router));
+            agreement_count = if difference.is_some() { 0 } else { agreement_count + 1 };
+            assert!(difference.is_none() || Instant::now() < deadline, "{}", difference.unwrap());
+        }
+    }
+}
+
+struct Expectation {
+    oracle: Oracle,
+    simulation: Simulation,
+}
+
+impl Expectation {
+    fn find_difference(&self, id: RouterId, router: &Router) -> Option<String> {
+        let (model, network) = (self.simulation.model(), self.simulation.model().network());
+        let is_external = model.bindings().overlay().unwrap().is_external(id);
+        let commands = network
+            .prefixes()
+            .iter()
+            .flat_map(|prefix| ["-c".to_owned(), format!("show bgp ipv4 unicast {prefix} json")])
+            .collect_vec();
+        let text = router.run_tool(&["vtysh"].into_iter().chain(commands.iter().map(String::as_str)).collect_vec(), "");
+        let (entries, kernel) =
+            (serde_json::Deserializer::from_str(&text).into_iter::<Value>(), router.read_json("show ip route bgp"));
+        network.list_destinations().zip_eq(entries).find_map(|(destination, entry)| {
+            let (entry, prefix) = (entry.unwrap(), network.get_prefix(destination));
+            let paths = entry["paths"].as_array().into_iter().flatten();
+            let is_compared =
+                |path: &&Value| if is_external { path["local"] != true } else { path["bestpath"]["overall"] == true };
+            let actual: BTreeSet<_> =
+                paths.filter(is_compared).map(|path| self.describe_actual(path, is_external)).collect();
+            let expected = if is_external {
+                self.list_sent(id, destination)
+            } else {
+                self.describe_selected(id, destination).into_iter().collect()
+            };
+            let name = network.get_router_name(id);
+            if actual != expected {
+                return Some(format!("{name} has {actual:?} for {prefix}, expected {expected:?}\n{entry}"));
+            }
+            // OSPF also uses the other next hops at equal distance.
+            let (table, installed) = (self.simulation.find_table(destination).unwrap(), &kernel[prefix.to_string()][0]);
+            let arc = match table.get_selection(id) {
+                Selection::Learned(arc) if !is_external => arc,
+                _ => table.find_dead_end(id)?.arc,
+            };
+            let has_interface = |hop: &Value| hop["interfaceName"] == get_interface(arc) && hop["fib"] == true;
+            let is_installed = installed["nexthops"].as_array().is_some_and(|hops| hops.iter().any(has_interface));
+            (!is_installed)
+                .then(|| format!("{name} does not forward {prefix} over {}: {installed}", get_interface(arc)))
+        })
+    }
+
+    fn find_value<'a>(&self, weight: &'a Weight, attribute: BgpAttribute) -> Option<&'a ComponentValue> {
+        let attributes = &self.simulation.model().policy().algebra.find_boundary().unwrap().bgp_attributes;
+        attributes.iter().find(|entry| *entry.1 == attribute).map(|(&id, _)| &weight.0[id])
+    }
+
+    /// Returns the next hop, the path, the communities and, at an internal router, the preference.
+    fn describe_actual(&self, path: &Value, is_external: bool) -> String {
+        let texts = ["community", "largeCommunity"]
+            .map(|key| path[key]["string"].as_str().unwrap_or_default().replace("blackhole", "65535:666"));
+        let asns = path["aspath"]["string"].as_str().unwrap().replace("Local", "");
+        let preference = if is_external { 0 } else { path["locPrf"].as_u64().unwrap_or(100) };
+        let communities = texts.iter().flat_map(|text| text.split_whitespace()).sorted().join(" ");
+        format!("{} [{asns}] {{{communities}}} {preference}", path["nexthops"][0]["ip"].as_str().unwrap())
+    }
+
+    fn describe_weight(&self, next_hop: &str, weight: &Weight, default_preference: u64) -> String {
+        let list_members =
+            |attribute| self.find_value(weight, attribute).into_iter().flat_map(ComponentValue::list_members);
+        let symbols = self.simulation.model().bindings().symbols();
+        let communities =
+            list_members(BgpAttribute::Communities).map(|symbol| &symbols[symbol as usize]).sorted().join(" ");
+        let preference = match self.find_value(weight, BgpAttribute::LocalPreference) {
+            Some(&ComponentValue::Scalar(value)) => value,
+            _ => default_preference,
+        };
+        format!("{next_hop} [{}] {{{communities}}} {preference}", list_members(BgpAttribute::Path).join(" "))
+    }
+
+    fn describe_selected(&self, router: RouterId, destination: DestinationId) -> Option<String> {
+        let (model, route) = (self.simulation.model(), self.oracle.get_route(router, destination)?);
+        let next_hop = match route.weight.0[model.bindings().overlay().unwrap().overlay.exit] {
+            ComponentValue::Scalar(exit) if exit != u64::from(router.0) => get_loopback(RouterId(exit as u32)),
+            _ => route.arc.map_or("0.0.0.0".to_owned(), |arc| get_address(arc.reverse())),
+        };
+        Some(self.describe_weight(&next_hop, &route.weight, 100))
+    }
+
+    /// Returns what the external `router` hears on each of its sessions.
+    fn list_sent(&self, router: RouterId, destination: DestinationId) -> BTreeSet<String> {
+        let model = self.simulation.model();
+        let (program, network, bindings) = (&*model.policy().program, model.network(), model.bindings());
+        let describe_offer = |&arc: &ArcId| {
+            let route =
+                self.oracle.get_route(network.get_sender(arc), destination).filter(|_| network.is_arc_up(arc))?;
+            let weight = program.extend(
+                &route.weight,
+                &ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) },
+            );
+            Some(self.describe_weight(&get_address(arc.reverse()), &weight.ok()?, 0))
+        };
+        network.get_incoming_arcs(router).iter().filter_map(describe_offer).collect()
+    }
+}
