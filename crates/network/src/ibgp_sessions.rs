@@ -103,7 +103,13 @@ impl Network {
 
     /// Returns the number of rows of `links.csv`. The later links are sessions.
     pub fn count_physical_links(&self) -> usize {
-        self.link_count() - self.list_forward_arcs().rev().take_while(|&arc| self.is_session(arc)).count()
+        let (attributes, (links, _)) = (&self.arcs.attributes, self.arcs.profiles.as_chunks::<2>());
+        match self.has_sessions_file() {
+            true => links.partition_point(|&[profile, _]| {
+                attributes.get_text(profile, attributes.columns().len() - 1).is_empty()
+            }),
+            false => links.len(),
+        }
     }
 
     /// Lists the links of `links.csv`, up or not.

@@ -41,8 +41,10 @@ impl ExitTree {
         self.arc_indexes[router.index()] as usize
     }
 
-    pub fn has_same_distances(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other) || self.distances == other.distances
+    /// Yields the routers that have another distance in `other`, which has the same routers.
+    pub fn list_distance_differences(&self, other: &Self) -> impl Iterator<Item = RouterId> {
+        let count = if std::ptr::eq(self, other) { 0 } else { self.distances.len() };
+        RouterId::list_first(count).filter(|router| self.distances[router.index()] != other.distances[router.index()])
     }
 }
 

@@ -7,8 +7,7 @@ use crate::Model;
 use crate::compile::{
     Bits, EntryAction, Instruction, PrefixInputs, RuleListId, ShortBits, Stage, Step, Test, TestKind,
 };
-use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes};
-use metaroute_network::RouterId;
+use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 
 /// What steps read, besides the offer that they build.
 pub(super) struct Interpreter<'a, S> {
@@ -84,7 +83,10 @@ impl<S: Simd> Interpreter<'_, S> {
                             passed &= if is_member { found } else { !found };
                         }
                         Instruction::ProhibitPassed => lanes &= !std::mem::replace(&mut passed, LaneMask::MAX),
-                        Instruction::AddDistance(router) => lanes = self.add_distances(router, offer, lanes),
+                        Instruction::AddDistance(router) => {
+                            let overlay = self.model.bindings().overlay().expect("only an overlay has distances");
+                            lanes = self.model.layout.add_distances(overlay, router, offer, lanes);
+                        }
                         Instruction::ProhibitEliminated(arc) => lanes &= !self.inputs.find_eliminated_lanes(arc),
                         Instruction::Branch { is_final, length } => {
                             let (branch, taken) = (&instructions[..length as usize], passed & lanes);
@@ -106,19 +108,6 @@ impl<S: Simd> Interpreter<'_, S> {
                 lanes | finished
             },
         )
-    }
-
-    /// Runs [`Instruction::AddDistance`], and returns the lanes that it does not prohibit.
-    #[inline(never)]
-    fn add_distances(&self, router: RouterId, offer: &mut [Word], mut lanes: LaneMask) -> LaneMask {
-        let overlay = self.model.bindings().overlay().expect("only an overlay has distances");
-        for lane in iterate_lanes(lanes) {
-            match self.model.layout.find_distance(overlay, router, |word| offer[word].0[lane]) {
-                Some((word, addend)) => offer[word].0[lane] += addend,
-                None => lanes &= !(1 << lane),
-            }
-        }
-        lanes
     }
 
     /// Returns those of `lanes` that `filter` does not prohibit.

@@ -3,6 +3,7 @@
 use super::{Instruction, Layout};
 use crate::Model;
 use crate::model::{BoundPolicy, Change};
+use crate::simd::{LaneMask, Word, iterate_lanes};
 use metaroute_network::{ArcId, BoundOverlay, DestinationId, RouterId};
 use metaroute_policy::GuardIndex;
 
@@ -46,19 +47,30 @@ impl Change<'_> {
 }
 
 impl Layout {
-    /// Returns the index of a word, and the addend for the distance from `router` to the exit of the route that `get_word`
-    /// reads. Returns `None` if `router` cannot reach that exit.
-    #[inline(always)]
-    pub(crate) fn find_distance(
+    /// Adds to `lanes` of `offer` the distance from `router` to their exits. Returns those whose exit it can reach.
+    #[inline(never)]
+    pub(crate) fn add_distances(
         &self,
         bound: &BoundOverlay,
         router: RouterId,
-        get_word: impl Fn(usize) -> u64,
-    ) -> Option<(usize, u64)> {
+        offer: &mut [Word],
+        mut lanes: LaneMask,
+    ) -> LaneMask {
         // Neither has a dictionary: physical links add to the distance, and each router originates another exit.
         let [exit, distance] = [bound.overlay.exit, bound.overlay.distance].map(|id| &self.fields[id]);
-        let index = ((get_word(exit.word) & exit.bits().mask) >> exit.shift) - exit.best_code;
-        let addend = bound.igp.load_tree(RouterId(index as u32)).get_distance(router)?;
-        Some((distance.word, u64::from(addend) << distance.shift))
+        // Adjacent lanes often have the same exit.
+        let (exit_mask, mut last_bits, mut addend) = (exit.bits().mask, u64::MAX, None);
+        for lane in iterate_lanes(lanes) {
+            let bits = offer[exit.word].0[lane] & exit_mask;
+            if std::mem::replace(&mut last_bits, bits) != bits {
+                let tree = bound.igp.load_tree(RouterId(((bits >> exit.shift) - exit.best_code) as u32));
+                addend = tree.get_distance(router).map(|value| u64::from(value) << distance.shift);
+            }
+            match addend {
+                Some(addend) => offer[distance.word].0[lane] += addend,
+                None => lanes &= !(1 << lane),
+            }
+        }
+        lanes
     }
 }

@@ -56,6 +56,16 @@ impl ListDifference {
         Some(Self { class_slots, changes })
     }
 
+    /// Adds a slot that is no list, and returns its index.
+    pub(super) fn add_slot(&mut self, changes: Vec<ArcChange>) -> u32 {
+        self.changes.push(changes);
+        self.changes.len() as u32 - 1
+    }
+
+    pub(super) fn add_class_slot(&mut self, class: usize, slot: u32) {
+        self.class_slots.entry(class).or_default().push(slot);
+    }
+
     pub(super) fn has_changed_facts(&self, class: usize) -> bool {
         self.class_slots.contains_key(&class)
     }

@@ -96,10 +96,10 @@ impl<'a> Difference<'a> {
         let open_guards = OpenGuards::new(new, (filters, &arcs.properties), (destinations, &signatures), &mut budget)?;
         let change = Change::new(old, &new.bound, translation, arcs.programs.clone());
         let lists = ListDifference::new([old, new], translation, &prefixes, &mut budget)?;
-        let mut origins = originations::compare_originations(&change, destinations, &signatures, &lists);
-        overlay::add_moved_exits(&change, destinations, &mut origins);
+        let origins = originations::compare_originations(&change, destinations, &signatures, &lists);
         let mut difference = Self { layout: &new.layout, arcs, signatures, open_guards, lists, origins };
         difference.add_rival_origins(&change, destinations);
+        difference.add_distance_changes(&change, new, destinations);
         Some(difference)
     }
 

@@ -1,48 +1,76 @@
 //! The routes that an overlay ranks otherwise although no rule has changed.
 
-use super::{ArcChange, Difference};
+use super::arcs::is_usable;
+use super::{ArcChange, Difference, ListDifference, UNCONDITIONAL};
+use crate::Model;
 use crate::model::Change;
 use crate::table::FIRST_ARC_SLOT;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{Bindings, DestinationId, RouterId};
 use smallvec::SmallVec;
+use std::sync::Arc;
 
-/// Adds to the changed `origins` of each of `destinations` those whose routes can leave at an exit with other IGP distances.
-pub(super) fn add_moved_exits(
-    change: &Change,
-    destinations: &[DestinationId],
-    origins: &mut [SmallVec<[RouterId; 2]>],
-) {
-    let (old_network, network) = (change.old.network(), &change.new.network);
-    let Some((old, new)) = change.old.bindings().overlay().zip(change.new.bindings.find_session_overlay()) else {
-        return;
-    };
-    if std::sync::Arc::ptr_eq(&old.igp, &new.igp) {
-        return;
-    }
-    let has_same_routers = old_network.router_count() == network.router_count()
-        && old_network.list_routers().all(|router| change.translation.find_new_router(router) == Some(router));
-    let has_moved = |exit| !has_same_routers || !old.igp.load_tree(exit).has_same_distances(new.igp.load_tree(exit));
-    let has_moved_exit = |origin| match new.is_external(origin) {
-        true => network.get_incoming_arcs(origin).iter().any(|&arc| has_moved(network.get_sender(arc))),
-        false => has_moved(origin),
-    };
-    let mut results = vec![None; network.router_count()];
-    for (&destination, changed) in destinations.iter().zip(origins) {
-        metaroute_policy::poll_cancellation();
-        for origin in network.get_originations(destination).iter().map(|origination| origination.router) {
-            if network.is_router_live(origin)
-                && *results[origin.index()].get_or_insert_with(|| has_moved_exit(origin))
-                && !changed.contains(&origin)
-            {
-                changed.push(origin);
-            }
-        }
-    }
+/// The routes of an origin are withdrawn if its exits have other distances at more than one router in this many.
+const MAX_MOVED_FRACTION: usize = 16;
+
+/// What other IGP distances do to the routes of one origin.
+#[derive(Clone, Copy)]
+enum DistanceEffect {
+    None,
+    /// The index of the slot that has the sessions of the routers with another distance.
+    Sessions(u32),
+    All,
 }
 
 impl Difference<'_> {
+    /// Adds the sessions that give a route of each of `destinations` another IGP distance in `model`, or else its origins.
+    pub(super) fn add_distance_changes(&mut self, change: &Change, model: &Model, destinations: &[DestinationId]) {
+        let (old_network, network) = (change.old.network(), model.network());
+        let overlays = change.old.bindings().overlay().zip(model.bindings().find_session_overlay());
+        let Some((old, new)) = overlays.filter(|(old, new)| !Arc::ptr_eq(&old.igp, &new.igp)) else { return };
+        let has_same_routers = old_network.router_count() == network.router_count()
+            && old_network.list_routers().all(|router| change.translation.find_new_router(router) == Some(router));
+        let list_sessions = |receiver| {
+            let arcs = (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(receiver));
+            let sessions = arcs.filter(|&(_, &arc)| network.is_session(arc) && is_usable(model, arc));
+            sessions.map(move |(slot, _)| ArcChange { receiver, slot, guard: UNCONDITIONAL, is_usable: true })
+        };
+        // Most origins have the same routers.
+        let (mut effects, mut slots) = (vec![None; network.router_count()], HashMap::default());
+        let mut find_effect = |origin: RouterId, lists: &mut ListDifference| {
+            if !has_same_routers {
+                return DistanceEffect::All;
+            }
+            let neighbors = network.get_incoming_arcs(origin).iter().map(|&arc| network.get_sender(arc));
+            let exits = if new.is_external(origin) { neighbors.collect() } else { vec![origin] };
+            let moved = exits
+                .into_iter()
+                .flat_map(|exit| old.igp.load_tree(exit).list_distance_differences(new.igp.load_tree(exit)));
+            let max_count = network.router_count() / MAX_MOVED_FRACTION + 2;
+            match moved.unique().take(max_count + 1).sorted_unstable().collect_vec() {
+                routers if routers.is_empty() => DistanceEffect::None,
+                routers if routers.len() > max_count => DistanceEffect::All,
+                routers => DistanceEffect::Sessions(*slots.entry(routers).or_insert_with_key(|routers| {
+                    lists.add_slot(routers.iter().copied().flat_map(list_sessions).collect())
+                })),
+            }
+        };
+        for (class, (&destination, changed)) in destinations.iter().zip(&mut self.origins).enumerate() {
+            metaroute_policy::poll_cancellation();
+            let origins = network.get_originations(destination).iter().map(|origination| origination.router);
+            let mut class_slots = SmallVec::<[_; 4]>::new();
+            for origin in origins.filter(|&origin| network.is_router_live(origin)) {
+                match *effects[origin.index()].get_or_insert_with(|| find_effect(origin, &mut self.lists)) {
+                    DistanceEffect::Sessions(slot) if !class_slots.contains(&slot) => class_slots.push(slot),
+                    DistanceEffect::All if !changed.contains(&origin) => changed.push(origin),
+                    _ => {}
+                }
+            }
+            class_slots.into_iter().for_each(|slot| self.lists.add_class_slot(class, slot));
+        }
+    }
+
     /// Under `within`, a change of one route from an external router can eliminate or restore any other to that destination. So
     /// this adds all their origins to the changed ones.
     pub(super) fn add_rival_origins(&mut self, change: &Change, destinations: &[DestinationId]) {

@@ -134,3 +134,23 @@ fn sweep_has_the_tables_of_each_failed_network() {
         }
     });
 }
+
+#[test]
+fn new_distance_of_one_client_repairs_only_its_routes() {
+    let policy = "attribute link.metric: 1..9
+        let igp = distance(max = 99) { originate 0  extend add link.metric }
+        policy test = overlay(distance(max = 1) { originate 0  extend keep }, over = igp, prefer = fewest_reflections)";
+    let list_rows = |suffix: &str| (1..50).map(|number| format!("r0,r{number},{suffix}\n")).join("");
+    let files = metaroute_network::NetworkFiles {
+        routers: format!("name\n{}", (0..50).map(|number| format!("r{number}")).join("\n")),
+        links: format!("router,neighbor,metric\n{}", list_rows("1")),
+        destinations: "prefix,router\n10.0.0.0/8,r1".to_owned(),
+        demands: None,
+        sessions: Some(format!("router,neighbor,role\n{}", list_rows("client"))),
+    };
+    let (policy, mut network) = (Arc::new(metaroute_testing::compile_policy(policy)), files.parse().unwrap());
+    let before = converge_simulation(&policy, &network);
+    network.apply(&"link-set r0 r7 metric=5".parse().unwrap()).unwrap();
+    let after = apply_model(&before, derive_model(&before, &policy, &network));
+    assert!((1..=2).contains(&after.totals().route_change_count), "{:?}", after.totals());
+}
