@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p metaroute-analysis --example benchmark_bases -- NETWORK ASSERTIONS WORKER_COUNT BASE EDIT...`
 //!
-//! Each edit is verified after a deployment of the previous one, for a second copy, and after route events.
+//! Each edit is verified after a deployment of the previous one, for the copy of another share, and after route events.
 //! `PRELOADED_EVENT_COUNT` events precede those.
 
 use itertools::Itertools;
@@ -15,7 +15,6 @@ use std::{error::Error, path::Path, sync::Arc, time::Instant};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const SLICES_PER_SHARE: u32 = 8;
 const EVENTS_PER_VERDICT: usize = 30;
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -33,8 +32,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let worker_count: u32 = worker_count.parse()?;
     let create_set = |indexes: Vec<u32>| SliceSet::new(indexes, SLICES_PER_SHARE * worker_count);
     let own = (0..SLICES_PER_SHARE).map(|range| range * worker_count + worker_count / 2).collect_vec();
-    let copies = own.iter().map(|index| index - 1).collect_vec();
-    let [share, copy, all] = [own.clone(), copies[3..4].to_vec(), [own, copies].concat()].map(create_set);
+    let copies = [1, 2].map(|distance| own.iter().map(|index| index - distance).collect_vec()).concat();
+    let [share, copy, all] = [own.clone(), copies[..own.len()].to_vec(), [own, copies].concat()].map(create_set);
 
     let run_task = |label: &str, state: &NetworkState, policy: &Arc<Sources>, task, work| {
         let job = Job { policy: policy.clone(), task };
@@ -66,7 +65,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         run_task("verdict after it", &state, edit, create_dry_run(deployed), (&share, Retention::Shared))?;
         run_task("the same again", &state, edit, create_dry_run(deployed), (&share, Retention::Shared))?;
         update_bases(&state, deployed)?;
-        run_task("second copy", &state, edit, create_dry_run(deployed), (&copy, Retention::Shared))?;
+        run_task("another share", &state, edit, create_dry_run(deployed), (&copy, Retention::Shared))?;
     }
     let mut feed = RouteFeed::new(&state.network, 0);
     let preloaded_count = std::env::var("PRELOADED_EVENT_COUNT").map_or(Ok(0), |count| count.parse())?;

@@ -13,7 +13,6 @@ use std::{error::Error, path::Path, sync::Arc, time::Instant};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// As in a cluster.
-const SLICES_PER_SHARE: u32 = 8;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, network, assertions, slice, policies @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {

@@ -12,8 +12,10 @@ use metaroute_policy::{ir::CompiledPolicy, poll_cancellation};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-/// In each state of the network: all slices of a worker, those that it usually runs, and three sets that it repeats.
-const MAX_BASE_COUNT: usize = 5;
+/// The shares of a worker that have a base of their own.
+pub(crate) const MAX_SHARE_BASE_COUNT: usize = 4;
+/// In each state of the network: those, all slices of the worker, the ones that it rechecks, and a part that it repeats.
+const MAX_BASE_COUNT: usize = MAX_SHARE_BASE_COUNT + 3;
 /// The result of a rollout's dry run, and that of its parent.
 const MAX_PROPOSAL_COUNT: usize = 2;
 /// The number of destinations by which the overlap of two bases is estimated.

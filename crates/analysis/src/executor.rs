@@ -1,6 +1,6 @@
 //! Runs slices of jobs, and caches what jobs have in common.
 
-use crate::base_cache::BaseCache;
+use crate::base_cache::{BaseCache, MAX_SHARE_BASE_COUNT};
 use crate::cache::get_or_compute;
 use crate::derivation::derive_simulation;
 use crate::dry_run::DryRunOutput;
@@ -118,7 +118,12 @@ impl Executor {
             Task::WarmUp { assertions } => {
                 let (base, (events, overrides)) = (Some(BaseVersion::from(&*model)), &Default::default());
                 let run = DryRun { model, version: 0, base, events, assertions, overrides, progress, on_phase: &drop };
-                self.run_dry_run(&run, None, (slices, retention)).map(|_| TaskOutput::Empty)?
+                self.run_dry_run(&run, None, (slices, retention))?;
+                let shares = slices.list_shares();
+                for share in shares.iter().filter(|_| (2..=MAX_SHARE_BASE_COUNT).contains(&shares.len())) {
+                    self.run_dry_run(&run, None, (share, Retention::Shared))?;
+                }
+                TaskOutput::Empty
             }
             &Task::Recheck(scope) => TaskOutput::Recheck(self.recheck_slices(&model, (slices, scope), progress)?),
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),

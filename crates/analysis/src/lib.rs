@@ -49,5 +49,5 @@ pub use model_cache::ModelCache;
 pub use recheck::{RECHECK_PART_COUNT, RecheckScope};
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;
-pub use slice::{Slice, SliceSet, list_base_destinations};
+pub use slice::{SLICES_PER_SHARE, Slice, SliceSet, list_base_destinations};
 pub use traffic::write_loads_csv;

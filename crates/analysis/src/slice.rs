@@ -10,6 +10,9 @@ use std::sync::{Arc, Mutex, PoisonError};
 /// Origin sets with the same routers are in one slice if there are at most this many.
 const MAX_UNDIVIDED_SET_COUNT: usize = 16;
 
+/// The slices of a dry run that a worker usually runs as one task.
+pub const SLICES_PER_SHARE: u32 = 8;
+
 /// Part `index` of `count` disjoint parts of the destinations. It depends on the network, not on the policy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Slice {
@@ -57,6 +60,14 @@ impl SliceSet {
 
     pub fn iter(&self) -> impl Iterator<Item = Slice> {
         self.indexes.iter().map(|&index| Slice { index, count: self.count })
+    }
+
+    /// Divides the slices of a dry run by their share. Slice `i` is in share `i % share_count`, so each share has ranges from
+    /// all over the destinations.
+    pub fn list_shares(&self) -> Vec<Self> {
+        let share_count = self.count.div_ceil(SLICES_PER_SHARE);
+        let shares = self.indexes.iter().copied().into_group_map_by(|index| index % share_count);
+        shares.into_values().map(|indexes| Self::new(indexes, self.count)).sorted().collect()
     }
 
     pub fn includes(&self, other: &Self) -> bool {

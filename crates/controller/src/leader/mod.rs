@@ -172,7 +172,7 @@ impl Leader {
             Input::Applied(position, state) => self.handle_state(position, state),
             Input::Resolved(resolved) => self.rollouts.handle_resolution(resolved),
             Input::Merged(merged) => {
-                let result = self.scheduler.handle_merge(self.now, merged);
+                let result = self.scheduler.handle_merge(merged);
                 self.finish_job(result);
             }
             Input::Folded(folded) => self.folding.result = Some(folded),
@@ -303,7 +303,7 @@ impl Leader {
         for items in self.confirming.iter_mut().chain([&mut self.unconfirmed]) {
             items.retain(|&(other, _)| other != id);
         }
-        self.scheduler.cancel_job(self.now, &Owner::Request(id));
+        self.scheduler.cancel_job(&Owner::Request(id));
         self.reads.remove(&id);
         self.status_requests.retain(|&other| other != id);
         self.writes.retain(|pending| pending.id != id);
@@ -366,7 +366,7 @@ impl Leader {
                 Action::StartDryRun { request_id, author, plan } => {
                     self.scheduler.submit_job(self.now, Owner::Rollout(request_id), author, *plan)
                 }
-                Action::CancelDryRun { request_id } => self.scheduler.cancel_job(self.now, &Owner::Rollout(request_id)),
+                Action::CancelDryRun { request_id } => self.scheduler.cancel_job(&Owner::Rollout(request_id)),
                 Action::Append(changes) => self.append_changes(changes),
                 Action::Repeat => self.advance_rollouts(),
             }

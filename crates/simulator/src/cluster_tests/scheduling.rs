@@ -83,7 +83,7 @@ fn each_worker_runs_the_same_interleaved_slices_under_any_leader() {
 }
 
 #[test]
-fn the_slices_of_a_lost_worker_go_to_all_that_cache_them() {
+fn the_slices_of_a_lost_worker_go_to_those_that_cache_them() {
     for fail_worker in [Cluster::pause_worker, Cluster::kill_worker] {
         let mut cluster = start_cluster(8);
         let cached = list_sent_slices(&cluster, JobPriority::Background);
@@ -92,35 +92,40 @@ fn the_slices_of_a_lost_worker_go_to_all_that_cache_them() {
         assert!(run_dry_runs(&mut cluster, 20).all_seconds < 3.0);
         let sent = list_sent_slices(&cluster, JobPriority::Verdict);
         assert!(sent.iter().all(|(worker, slices)| slices.is_subset(&cached[worker])), "{sent:?}");
-        assert!(
-            sent.iter().all(|(&worker, slices)| worker == WorkerId(2) || (9..=10).contains(&slices.len())),
-            "{sent:?}"
-        );
     }
 }
 
 #[test]
-fn a_very_slow_worker_delays_no_burst_and_gets_no_slices_for_two_minutes() {
+fn a_very_slow_worker_delays_no_burst_and_a_verdict_by_one_task() {
     let mut cluster = start_cluster(8);
     cluster.slowdowns.insert(WorkerId(3), 6.0);
-    // That worker alone would need 12 s.
+    // That worker alone would need 12 s, and 0.6 s.
     assert!(run_dry_runs(&mut cluster, 20).all_seconds < 3.0);
-    assert!(run_dry_runs(&mut cluster, 1).all_seconds < 0.13);
-    assert!(count_sent_slices(&cluster).iter().all(|&(worker, _)| worker != WorkerId(3)));
+    let timings = run_dry_runs(&mut cluster, 1);
+    assert!(timings.all_seconds < 0.27 && timings.repeated_count == 1, "{timings:?}");
     cluster.slowdowns.clear();
-    cluster.run_seconds(125);
-    run_dry_runs(&mut cluster, 1);
-    assert!(count_sent_slices(&cluster).contains(&(WorkerId(3), 8)));
+    assert_eq!(run_dry_runs(&mut cluster, 1).repeated_count, 0);
 }
 
 #[test]
-fn a_slower_worker_gets_fewer_slices() {
+fn no_slow_worker_sets_the_pace_beside_a_lost_one() {
+    for slow_worker in (1..=8).filter(|&number| number != 2).map(WorkerId) {
+        let mut cluster = start_cluster(8);
+        cluster.pause_worker(WorkerId(2));
+        cluster.slowdowns.insert(slow_worker, 3.0);
+        // Without the faults, the burst takes 2 s. The slow worker would need 6 s for its own share.
+        let timings = run_dry_runs(&mut cluster, 20);
+        assert!(timings.all_seconds < 4.0, "{slow_worker:?}: {timings:?}");
+    }
+}
+
+#[test]
+fn idle_workers_take_the_queued_tasks_of_a_slower_one() {
     let mut cluster = start_cluster(8);
     cluster.slowdowns.insert(WorkerId(3), 1.7);
-    let [first, .., last] = [(); 7].map(|()| run_dry_runs(&mut cluster, 1));
-    assert_eq!(first.last_worker, "worker-3");
-    assert!(first.half_seconds < 0.11 && first.all_seconds > 0.16 && last.all_seconds < 0.13, "{first:?} {last:?}");
-    assert!(count_sent_slices(&cluster).contains(&(WorkerId(3), 5)), "{:?}", count_sent_slices(&cluster));
+    // That worker alone would need 3.4 s, and the others need 2 s.
+    let timings = run_dry_runs(&mut cluster, 20);
+    assert!(timings.all_seconds < 2.6, "{timings:?}");
 }
 
 #[test]

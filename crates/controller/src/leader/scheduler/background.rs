@@ -9,7 +9,8 @@ use metaroute_analysis::{JobOutput, RECHECK_PART_COUNT, RecheckScope, Retention,
 use metaroute_protocol::{Bytes, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, WorkerId};
 
 use super::recheck::{Recheck, StateKey};
-use super::{slice_map::SliceMap, workers::Workers};
+use super::slice_map::{MAX_SHARES_PER_WORKER, SliceMap};
+use super::workers::Workers;
 use crate::leader::{Intent, JobPlan, Output};
 
 /// Changes that follow each other within this time share one round of jobs.
@@ -18,8 +19,6 @@ const ROUND_DELAY: Duration = Duration::from_secs(1);
 const MAX_DEFERRAL: Duration = Duration::from_secs(60);
 /// The time between two rotating rechecks of a worker, until they have covered all of its routes.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(60);
-/// If each responsive worker would have more shares than this, the others are expected back, and no bases are moved.
-const MAX_SHARES_PER_WORKER: usize = 3;
 
 /// The jobs for one intent.
 struct Plans {
@@ -32,7 +31,7 @@ struct Plans {
 struct CachedSlices {
     /// What the worker runs of a dry run.
     usual: SliceSet,
-    /// Those, and the second copies.
+    /// Those, and its copies of other shares.
     all: SliceSet,
 }
 
@@ -143,12 +142,14 @@ impl BackgroundJobs {
         let plans = plans.cloned().unwrap_or_else(|| Plans::new(intent).into());
         let share_count = plans.warm_up.slices.len();
         let (map, mut slices) = (SliceMap { workers, share_count: share_count as u32 }, BTreeMap::new());
-        let mut usual = map.assign_slices(|_| 0);
+        let assigned = map.assign_shares(|_| 0).into_iter();
+        let mut usual = BTreeMap::from_iter(assigned.map(|(worker, shares)| (worker, map.create_set(shares))));
         self.recheck.select_state(plans.get_key(), usual.values().cloned().collect());
+        // With fewer workers, the others are expected back, and no bases are moved.
         if workers.responsive().len() * MAX_SHARES_PER_WORKER >= share_count {
             let mut held = map.list_held_slices();
             slices.extend(workers.members().iter().enumerate().filter_map(|(index, worker)| {
-                let usual = usual.remove(&worker.id).unwrap_or_else(|| map.get_own_slices(index));
+                let usual = usual.remove(&worker.id).unwrap_or_else(|| map.create_set([(index % share_count) as u32]));
                 Some((worker.id, CachedSlices { usual, all: held.remove(&worker.id)? }))
             }));
         }

@@ -1,9 +1,10 @@
 //! One job: its division among the workers, the repetition of late slices, and its results.
 //!
-//! A worker returns one output for its whole *share*. A late share is therefore divided into *parts* for other workers, and
-//! is complete once either it or all of its parts have a result.
+//! A worker returns one output for its whole *share*. Others repeat a share in one or more *parts*, and it is complete once
+//! either it or all of its parts have a result.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,30 +15,34 @@ use metaroute_transport::NodeId;
 
 use super::merge::{MergeTask, TaskResult};
 use super::queue::{Task, TaskKey};
-use super::slice_map::{SLICES_PER_SHARE, SliceMap};
+use super::slice_map::{MAX_SHARES_PER_WORKER, SliceMap};
 use super::workers::{Worker, Workers};
 use super::{Owner, Rank};
 use crate::leader::{JobPlan, Output};
 
 /// A share is [`Urgency::Late`] after this multiple of the job's typical time, plus the margin.
 const LATE_FACTOR: f64 = 1.25;
-const LATE_MARGIN: Duration = Duration::from_millis(30);
+const LATE_MARGIN: Duration = Duration::from_millis(15);
 /// It is [`Urgency::Overdue`] after this multiple, and at least the minimum.
 const OVERDUE_FACTOR: u32 = 3;
 const MIN_OVERDUE_DELAY: Duration = Duration::from_secs(1);
 /// It is [`Urgency::Stalled`] after this multiple of the previous delay.
 const STALLED_FACTOR: u32 = 4;
 
+/// The most responsive workers that run one part.
+const MAX_PART_WORKER_COUNT: usize = 2;
+
 /// The index of the part that has all slices of a share.
 const WHOLE: usize = 0;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Urgency {
+    /// Idle holders repeat the share only if its worker has other tasks too.
     #[default]
     OnTime,
-    /// Other workers repeat the share when they are idle.
+    /// An idle holder repeats it, and a second one if the first has other tasks too.
     Late,
-    /// They repeat it in the order of its job.
+    /// Other workers repeat it in the order of its job.
     Overdue,
     /// Each unfinished part also goes to a further worker.
     Stalled,
@@ -57,10 +62,23 @@ struct Share {
     parts: Vec<Part>,
     start_time: Duration,
     urgency: Urgency,
-    /// Whether the worker had a quota when it got the share.
-    had_quota: bool,
+    /// Whether the worker had its bases when it got the share.
+    was_warm: bool,
+    /// The other workers that cache the share.
+    helpers: Vec<WorkerId>,
     /// Whether the worker starts other tasks beside this one.
     is_long: bool,
+}
+
+/// A share that an idle worker could repeat. The greatest is the most useful.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Offer {
+    /// Of the workers that already repeat the part.
+    worker_count: Reverse<usize>,
+    /// Of the share's worker.
+    load: usize,
+    pub(super) rank: Rank,
+    pub(super) share: usize,
 }
 
 #[derive(Clone)]
@@ -80,8 +98,9 @@ pub(super) struct ScheduledJob {
     repeated_count: usize,
     /// For a dry run, the time until half of the shares had finished. Otherwise the longest time of a slice.
     typical_duration: Option<Duration>,
-    /// How long each worker ran its share of a dry run, and whether it finished.
-    durations: Vec<(WorkerId, Duration, bool)>,
+    /// The indexes of the shares that have each worker as a helper.
+    helped_shares: BTreeMap<WorkerId, Vec<usize>>,
+    long_share_count: usize,
     unmerged: Vec<TaskResult>,
     output: Option<JobOutput>,
     is_merging: bool,
@@ -101,7 +120,8 @@ impl ScheduledJob {
             completions: Vec::new(),
             repeated_count: 0,
             typical_duration: None,
-            durations: Vec::new(),
+            helped_shares: BTreeMap::new(),
+            long_share_count: 0,
             unmerged: Vec::new(),
             output: None,
             is_merging: false,
@@ -136,23 +156,35 @@ impl ScheduledJob {
     }
 
     fn add_share(&mut self, now: Duration, worker: WorkerId, slices: SliceSet, workers: &mut Workers) {
+        let map = self.create_map(workers);
+        let is_one_share = self.is_dry_run() && slices.list_shares().len() == 1;
+        let holders = if is_one_share { map.list_holders(map.get_share(&slices)) } else { Vec::new() };
+        let helpers = holders.iter().map(|holder| holder.id).filter(|&id| id != worker).collect_vec();
+        helpers.iter().for_each(|&id| self.helped_shares.entry(id).or_default().push(self.shares.len()));
         self.shares.push(Share {
             parts: vec![Part { slices, workers: Vec::new(), result: None }],
             start_time: now,
             urgency: Urgency::OnTime,
-            had_quota: self.is_dry_run() && workers.get(worker).is_some_and(|worker| worker.get_quota() > 0),
+            was_warm: self.is_dry_run() && workers.get(worker).is_some_and(|worker| !worker.is_cold),
+            helpers,
             is_long: false,
         });
-        self.queue_task(self.shares.len() - 1, WHOLE, worker, workers);
+        self.queue_task((self.shares.len() - 1, WHOLE), worker, false, workers);
     }
 
-    fn queue_task(&mut self, share: usize, part: usize, worker: WorkerId, workers: &mut Workers) {
+    fn queue_task(
+        &mut self,
+        (share, part): (usize, usize),
+        worker: WorkerId,
+        is_optional: bool,
+        workers: &mut Workers,
+    ) {
         self.shares[share].parts[part].workers.push(worker);
         let task = Task {
             key: TaskKey { rank: self.rank, share, part },
             author: self.author.clone(),
             is_chained: self.is_chained(part),
-            is_optional: self.shares[share].urgency == Urgency::Late,
+            is_optional,
         };
         workers.update_queue(worker).expect("only members get tasks").push_task(task);
     }
@@ -173,7 +205,9 @@ impl ScheduledJob {
     }
 
     pub(super) fn mark_long(&mut self, key: TaskKey) {
-        self.shares[key.share].is_long |= key.part == WHOLE;
+        if key.part == WHOLE && !std::mem::replace(&mut self.shares[key.share].is_long, true) {
+            self.long_share_count += 1;
+        }
     }
 
     /// Divides a new dry run, and repeats late shares. Returns when that is next due if nothing else happens.
@@ -185,8 +219,9 @@ impl ScheduledJob {
     ) -> Duration {
         if self.is_dry_run() && self.shares.is_empty() {
             self.worker_count = workers.responsive().len();
-            let assigned = self.create_map(workers).assign_slices(Worker::get_load);
-            assigned.into_iter().for_each(|(worker, slices)| self.add_share(now, worker, slices, workers));
+            self.divide_job(workers)
+                .into_iter()
+                .for_each(|(worker, slices)| self.add_share(now, worker, slices, workers));
         }
         let mut next_time = Duration::MAX;
         for index in 0..self.shares.len() {
@@ -203,6 +238,18 @@ impl ScheduledJob {
             self.repeat_share(index, urgency, workers, outputs);
         }
         next_time
+    }
+
+    fn divide_job(&self, workers: &Workers) -> Vec<(WorkerId, SliceSet)> {
+        // The routes of a rollout's dry run are the base of the next one, so its shares stay on their workers.
+        let get_load =
+            |worker: &Worker| if self.is_chained(WHOLE) { worker.is_converging.into() } else { worker.get_load() };
+        let (map, mut tasks) = (self.create_map(workers), Vec::new());
+        for (worker, shares) in map.assign_shares(get_load) {
+            let chunks = shares.chunks(if shares.len() > MAX_SHARES_PER_WORKER { shares.len() } else { 1 });
+            tasks.extend(chunks.map(|shares| (worker, map.create_set(shares.iter().copied()))));
+        }
+        tasks
     }
 
     fn list_deadlines(&self, share: &Share) -> impl Iterator<Item = (Urgency, Duration)> + use<> {
@@ -222,94 +269,119 @@ impl ScheduledJob {
         let Some(worker) = workers.get(ids[0]).filter(|worker| worker.is_responsive) else { return Urgency::Overdue };
         // If most workers were missing, the others got slices that they do not cache.
         let has_more_workers = self.is_dry_run() && workers.responsive().len() > 2 * self.worker_count;
-        if has_more_workers || (share.had_quota && worker.get_quota() == 0) {
+        if has_more_workers || (share.was_warm && worker.is_cold) {
             return Urgency::Overdue;
         }
         // The other owners of a share are in no job's way, so they divide a wide edit without waiting for a comparison.
-        let has_helpers = || self.is_dry_run() && self.create_map(workers).list_owners(slices.indexes()[0]).count() > 2;
-        if share.is_long && has_helpers() { Urgency::Late } else { Urgency::OnTime }
+        let map = self.create_map(workers);
+        if share.is_long && self.is_dry_run() && map.list_owners(map.get_share(slices)).count() > 2 {
+            Urgency::Late
+        } else {
+            Urgency::OnTime
+        }
     }
 
     /// Gives the parts of share `index` to as many workers as `urgency` requires.
     fn repeat_share(&mut self, index: usize, urgency: Urgency, workers: &mut Workers, outputs: &mut Vec<Output>) {
-        let previous = self.shares[index].urgency;
-        let urgency = urgency.max(previous);
-        self.shares[index].urgency = urgency;
-        if urgency == Urgency::OnTime {
+        let share = &mut self.shares[index];
+        if urgency > share.urgency {
+            share.urgency = urgency;
+            workers.candidates.extend(&share.helpers);
+        }
+        let urgency = share.urgency;
+        if urgency < Urgency::Overdue {
             return;
         }
-        if self.shares[index].parts.len() == 1 {
-            self.divide_share(index, workers);
-        }
+        self.divide_share(index);
         for part_index in WHOLE + 1..self.shares[index].parts.len() {
             let parts = &self.shares[index].parts;
             let Part { slices, workers: ids, result: None } = &parts[part_index] else { continue };
-            if previous == Urgency::Late && urgency > previous {
-                let key = TaskKey { rank: self.rank, share: index, part: part_index };
-                outputs.extend(ids.iter().filter_map(|&worker| {
-                    let id = workers.update_queue(worker)?.require_task(key)?;
-                    Some(Output::Worker(worker, ControllerMessage::CancelJob(id)))
-                }));
-            }
-            let required_count = if urgency == Urgency::Stalled { 2 } else { 1 };
+            let key = TaskKey { rank: self.rank, share: index, part: part_index };
+            outputs.extend(ids.iter().find(|&&id| workers.is_responsive(id)).copied().and_then(|worker| {
+                let id = workers.update_queue(worker)?.require_task(key)?;
+                Some(Output::Worker(worker, ControllerMessage::CancelJob(id)))
+            }));
+            let required_count = if urgency == Urgency::Stalled { MAX_PART_WORKER_COUNT } else { 1 };
             if ids.iter().filter(|&&id| workers.is_responsive(id)).count() < required_count
                 && let excluded = [&ids[..], &parts[WHOLE].workers].concat()
-                && let Some(worker) = self.find_substitute(slices.indexes()[0], &excluded, workers)
+                && let Some(worker) = self.find_substitute(slices, &excluded, workers)
             {
-                self.queue_task(index, part_index, worker, workers);
+                self.queue_task((index, part_index), worker, false, workers);
             }
         }
     }
 
-    /// Divides share `index` by the substitute of each slice, unless no other worker responds.
-    fn divide_share(&mut self, index: usize, workers: &mut Workers) {
-        let Part { slices, workers: excluded, .. } = self.shares[index].parts[WHOLE].clone();
-        let find_worker = |&slice: &u32| Some((self.find_substitute(slice, &excluded, workers)?, slice));
-        let Some(assigned) = slices.indexes().iter().map(find_worker).collect::<Option<Vec<_>>>() else { return };
-        for (worker, indexes) in assigned.into_iter().into_group_map().into_iter().sorted() {
-            let slices = SliceSet::new(indexes, slices.total_count());
-            self.shares[index].parts.push(Part { slices, workers: Vec::new(), result: None });
-            self.queue_task(index, self.shares[index].parts.len() - 1, worker, workers);
-        }
+    /// Creates the parts of share `index`, unless it has them. Each part repeats the fixed cost of a task, so only a long
+    /// share is divided among its helpers.
+    fn divide_share(&mut self, index: usize) {
+        let (is_dry_run, is_long_job) = (self.is_dry_run(), 2 * self.long_share_count > self.shares.len());
+        let Share { parts, helpers, is_long, .. } = &mut self.shares[index];
+        let [Part { slices, .. }] = &parts[..] else { return };
+        let sets = match helpers.len() {
+            0 if is_dry_run => slices.list_shares(),
+            count @ 2.. if *is_long || is_long_job => (0..count.min(slices.indexes().len()))
+                .map(|first| {
+                    SliceSet::new(slices.indexes()[first..].iter().copied().step_by(count), slices.total_count())
+                })
+                .collect(),
+            _ => vec![slices.clone()],
+        };
+        parts.extend(sets.into_iter().map(|slices| Part { slices, workers: Vec::new(), result: None }));
     }
 
-    fn find_substitute(&self, slice: u32, excluded: &[WorkerId], workers: &Workers) -> Option<WorkerId> {
+    fn find_substitute(&self, slices: &SliceSet, excluded: &[WorkerId], workers: &Workers) -> Option<WorkerId> {
         if self.is_dry_run() {
-            return self.create_map(workers).find_substitute(slice, excluded);
+            let map = self.create_map(workers);
+            return map.find_substitute(map.get_share(slices), excluded);
         }
         let others = workers.members().iter().filter(|worker| worker.is_responsive && !excluded.contains(&worker.id));
         others.min_by_key(|worker| worker.get_load()).map(|worker| worker.id)
     }
 
-    /// Records the result of a task that ran for `duration`. Returns true if deadlines may have changed.
+    /// Lists the shares that `helper` could repeat.
+    pub(super) fn list_offers(&self, helper: WorkerId, workers: &Workers) -> impl Iterator<Item = Offer> {
+        self.helped_shares.get(&helper).into_iter().flatten().filter_map(move |&index| {
+            let Share { parts, urgency, .. } = &self.shares[index];
+            let count_tasks = |&id: &WorkerId| workers.get(id).map_or(0, |worker| worker.queue.count_tasks());
+            let load = count_tasks(&parts.first()?.workers[0]);
+            let ids = if parts.len() == 1 { &[][..] } else { &parts[find_open_part(parts, helper)?].workers };
+            let is_useful = match urgency {
+                Urgency::OnTime => ids.is_empty() && load > 1 && !self.is_chained(WHOLE),
+                Urgency::Late => ids.iter().all(|id| count_tasks(id) > 1),
+                Urgency::Overdue | Urgency::Stalled => true,
+            };
+            let offer = Offer { worker_count: Reverse(ids.len()), load, rank: self.rank, share: index };
+            (is_useful && ids.len() < MAX_PART_WORKER_COUNT).then_some(offer)
+        })
+    }
+
+    /// Gives `helper` a part of share `index` as an optional task.
+    pub(super) fn accept_offer(&mut self, index: usize, helper: WorkerId, workers: &mut Workers) -> Option<()> {
+        self.divide_share(index);
+        self.queue_task((index, find_open_part(&self.shares[index].parts, helper)?), helper, true, workers);
+        Some(())
+    }
+
+    /// Returns true if deadlines may have changed.
     pub(super) fn record_result(
         &mut self,
         now: Duration,
-        (worker, key, duration): (WorkerId, TaskKey, Duration),
+        (worker, key): (WorkerId, TaskKey),
         bytes: Bytes,
         workers: &mut Workers,
         outputs: &mut Vec<Output>,
     ) -> bool {
         let share = &mut self.shares[key.share];
         share.parts[key.part].result = Some((now, bytes));
-        let (age, owner) = (now - share.start_time, share.parts[WHOLE].workers[0]);
-        // A worker that runs the slices of others is not slow for that.
-        let scale = f64::from(SLICES_PER_SHARE)
-            / share.parts[WHOLE].slices.indexes().len().max(SLICES_PER_SHARE as usize) as f64;
+        let age = now - share.start_time;
         let part_indexes = if key.part == WHOLE { WHOLE..WHOLE + 1 } else { WHOLE + 1..share.parts.len() };
         if share.parts[part_indexes.clone()].iter().any(|part| part.result.is_none()) {
-            self.cancel_part(now, key, workers, outputs);
+            self.cancel_part(key, workers, outputs);
             return false;
         }
         self.unmerged.extend(share.parts[part_indexes].iter_mut().filter_map(|part| part.result.take()));
-        let cancelled = self.cancel_share(now, key.share, workers, outputs);
-        if key.part != WHOLE {
-            self.repeated_count += 1;
-            self.durations.push((owner, cancelled[WHOLE].mul_f64(scale), false));
-        } else if cancelled.iter().all(|&repetition| repetition < duration / 2) {
-            // If a part takes about as long elsewhere, the share is large and its worker is not slow.
-            self.durations.push((worker, duration.mul_f64(scale), true));
-        }
+        self.cancel_share(key.share, workers, outputs);
+        self.repeated_count += usize::from(key.part != WHOLE);
         self.completions.push((now, worker));
         let previous = self.typical_duration;
         self.typical_duration = match self.is_dry_run() {
@@ -319,31 +391,22 @@ impl ScheduledJob {
         self.unassigned.is_empty() && (self.typical_duration != previous || !self.is_dry_run())
     }
 
-    pub(super) fn cancel_tasks(&mut self, now: Duration, workers: &mut Workers, outputs: &mut Vec<Output>) {
-        (0..self.shares.len()).for_each(|index| _ = self.cancel_share(now, index, workers, outputs));
+    pub(super) fn cancel_tasks(&mut self, workers: &mut Workers, outputs: &mut Vec<Output>) {
+        (0..self.shares.len()).for_each(|index| self.cancel_share(index, workers, outputs));
     }
 
-    /// Ends share `index`. Returns for each part how long its cancelled tasks have run.
-    fn cancel_share(
-        &mut self,
-        now: Duration,
-        index: usize,
-        workers: &mut Workers,
-        outputs: &mut Vec<Output>,
-    ) -> Vec<Duration> {
-        let keys = (0..self.shares[index].parts.len()).map(|part| TaskKey { rank: self.rank, share: index, part });
-        let durations = keys.map(|key| self.cancel_part(now, key, workers, outputs)).collect();
+    fn cancel_share(&mut self, index: usize, workers: &mut Workers, outputs: &mut Vec<Output>) {
+        for part in 0..self.shares[index].parts.len() {
+            self.cancel_part(TaskKey { rank: self.rank, share: index, part }, workers, outputs);
+        }
         self.shares[index].parts = Vec::new();
-        durations
     }
 
-    fn cancel_part(&self, now: Duration, key: TaskKey, workers: &mut Workers, outputs: &mut Vec<Output>) -> Duration {
-        let durations = self.shares[key.share].parts[key.part].workers.iter().filter_map(|&worker| {
-            let (id, duration) = workers.update_queue(worker)?.cancel_task(now, key)?;
-            outputs.push(Output::Worker(worker, ControllerMessage::CancelJob(id)));
-            Some(duration)
-        });
-        durations.max().unwrap_or_default()
+    fn cancel_part(&self, key: TaskKey, workers: &mut Workers, outputs: &mut Vec<Output>) {
+        outputs.extend(self.shares[key.share].parts[key.part].workers.iter().filter_map(|&worker| {
+            let id = workers.update_queue(worker)?.cancel_task(key)?;
+            Some(Output::Worker(worker, ControllerMessage::CancelJob(id)))
+        }));
     }
 
     pub(super) fn poll_merge(&mut self) -> Option<MergeTask> {
@@ -380,19 +443,10 @@ impl ScheduledJob {
             repeated_count: self.repeated_count,
         }))
     }
+}
 
-    /// Compares the workers of a finished dry run with the median one.
-    pub(super) fn record_speeds(&self, now: Duration, workers: &mut Workers) {
-        let finished = self.durations.iter().filter(|&&(.., is_finished)| is_finished);
-        let sorted = finished.map(|&(_, duration, _)| duration).sorted().collect_vec();
-        let Some(&median) = sorted.get(sorted.len().saturating_sub(1) / 2).filter(|_| self.is_dry_run()) else {
-            return;
-        };
-        // The duration of a cancelled task is only a lower bound.
-        for &(worker, duration, _) in
-            self.durations.iter().filter(|&&(_, time, is_finished)| is_finished || time > median)
-        {
-            workers.record_duration(now, worker, duration, median);
-        }
-    }
+/// Returns the index of the unfinished part with the fewest workers, among those that `helper` does not have.
+fn find_open_part(parts: &[Part], helper: WorkerId) -> Option<usize> {
+    let is_open = |&index: &usize| parts[index].result.is_none() && !parts[index].workers.contains(&helper);
+    (WHOLE + 1..parts.len()).filter(is_open).min_by_key(|&index| parts[index].workers.len())
 }

@@ -1,4 +1,4 @@
-//! Spreads the slices of jobs over the workers, repeats late ones elsewhere, and collects the outputs.
+//! Spreads the slices of jobs over the workers, lets idle ones repeat late slices, and collects the outputs.
 //!
 //! A message from a worker costs time only for that worker's tasks.
 
@@ -8,7 +8,6 @@ mod merge;
 mod queue;
 mod recheck;
 mod slice_map;
-mod speed;
 mod stored_mismatch;
 mod workers;
 
@@ -25,7 +24,11 @@ use metaroute_protocol::{
     WorkerStatus,
 };
 
-use self::{background::BackgroundJobs, job::ScheduledJob, workers::Workers};
+use self::{
+    background::BackgroundJobs,
+    job::{Offer, ScheduledJob},
+    workers::Workers,
+};
 use super::{Intent, JobPlan, Output, RequestId};
 
 /// The reports of long tasks within this time are handled together.
@@ -94,9 +97,9 @@ impl Scheduler {
         self.next_number
     }
 
-    pub(super) fn cancel_job(&mut self, now: Duration, owner: &Owner) {
+    pub(super) fn cancel_job(&mut self, owner: &Owner) {
         for (_, mut job) in self.jobs.extract_if(.., |_, job| job.owner == *owner) {
-            job.cancel_tasks(now, &mut self.workers, &mut self.outputs);
+            job.cancel_tasks(&mut self.workers, &mut self.outputs);
         }
     }
 
@@ -165,13 +168,13 @@ impl Scheduler {
             }
             Ok(bytes) => Ok(bytes),
         };
-        let (key, duration) = self.workers.update_queue(worker)?.finish_task(now, id)?;
+        let key = self.workers.update_queue(worker)?.finish_task(id)?;
         let bytes = match result {
             Ok(bytes) => bytes,
-            Err(error) => return self.finish_job(now, key.rank, Err(error)),
+            Err(error) => return self.finish_job(key.rank, Err(error)),
         };
         let job = self.jobs.get_mut(&key.rank)?;
-        if job.record_result(now, (worker, key, duration), bytes, &mut self.workers, &mut self.outputs) {
+        if job.record_result(now, (worker, key), bytes, &mut self.workers, &mut self.outputs) {
             self.next_check_time = Some(now);
         }
         None
@@ -180,29 +183,21 @@ impl Scheduler {
     /// Returns the result of the job that this merge ends, if it does.
     pub(super) fn handle_merge(
         &mut self,
-        now: Duration,
         MergedOutput { rank, output }: MergedOutput,
     ) -> Option<(Owner, ApiResult<JobOutput>)> {
         let job = self.jobs.get_mut(&rank)?;
         let result = output.map(|output| job.finish_merge(output)).transpose()?;
-        job.record_speeds(now, &mut self.workers);
-        self.finish_job(now, rank, result)
+        self.finish_job(rank, result)
     }
 
-    fn finish_job(
-        &mut self,
-        now: Duration,
-        rank: Rank,
-        result: ApiResult<JobOutput>,
-    ) -> Option<(Owner, ApiResult<JobOutput>)> {
+    fn finish_job(&mut self, rank: Rank, result: ApiResult<JobOutput>) -> Option<(Owner, ApiResult<JobOutput>)> {
         let mut job = self.jobs.remove(&rank)?;
-        job.cancel_tasks(now, &mut self.workers, &mut self.outputs);
+        job.cancel_tasks(&mut self.workers, &mut self.outputs);
         Some((job.owner, result))
     }
 
     /// Has the workers cache and recheck the bases of `intent`. It takes time for each worker.
     pub(super) fn start_background_jobs(&mut self, now: Duration, intent: &Arc<Intent>, has_rollouts: bool) {
-        self.workers.expire_reductions(now);
         if has_rollouts && self.background.defer_jobs(now, &mut self.outputs) {
             return;
         }
@@ -260,16 +255,27 @@ impl Scheduler {
         std::mem::take(&mut self.outputs)
     }
 
+    /// If `worker` is idle, lets it repeat a share that it caches. The worker that is furthest behind reaches its newest job
+    /// last, so that one is taken first.
+    fn steal_task(&mut self, worker: WorkerId) -> Option<()> {
+        self.workers.get(worker).filter(|worker| worker.queue.count_tasks() == 0 && !worker.is_cold)?;
+        let offers = self.jobs.values().flat_map(|job| job.list_offers(worker, &self.workers));
+        let Offer { rank, share, .. } = offers.max()?;
+        self.jobs.get_mut(&rank)?.accept_offer(share, worker, &mut self.workers)
+    }
+
     /// Sends `worker` one task, if it has a free slot for any.
     fn start_task(&mut self, now: Duration, worker: WorkerId) -> Option<()> {
         let (id, queue) = (self.next_number + 1, &mut self.workers.get_mut(worker)?.queue);
-        let task @ (key, _) = match queue.poll_task(now, id) {
+        let task @ (key, _) = match queue.poll_task(id) {
             Some(task) => task,
             None => {
                 let mut jobs = self.jobs.iter_mut().filter(|(_, job)| job.has_unassigned_slices());
-                let (_, job) = jobs.find(|(rank, job)| queue.has_free_slot(rank.priority, &job.author))?;
-                job.assign_next_slice(now, worker, &mut self.workers);
-                self.workers.get_mut(worker)?.queue.poll_task(now, id)?
+                match jobs.find(|(rank, job)| queue.has_free_slot(rank.priority, &job.author)) {
+                    Some((_, job)) => job.assign_next_slice(now, worker, &mut self.workers),
+                    None => self.steal_task(worker)?,
+                }
+                self.workers.get_mut(worker)?.queue.poll_task(id)?
             }
         };
         self.next_number = id;

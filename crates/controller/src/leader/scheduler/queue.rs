@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use metaroute_protocol::{JobId, JobPriority};
 
@@ -36,7 +35,6 @@ pub(super) struct Task {
 #[derive(Clone)]
 struct SentTask {
     task: Task,
-    time: Duration,
     /// Whether the worker starts other tasks beside this one.
     is_long: bool,
 }
@@ -45,8 +43,6 @@ struct SentTask {
 pub(super) struct TaskQueue {
     waiting: BTreeMap<TaskKey, Task>,
     sent: BTreeMap<JobId, SentTask>,
-    /// When the worker last became free for its next task.
-    free_time: Duration,
 }
 
 impl TaskQueue {
@@ -62,8 +58,12 @@ impl TaskQueue {
         self.waiting.insert(task.key, task);
     }
 
-    /// Makes the task of `key` wait for a slot. Returns its identifier if it was sent as an optional one, which would starve.
+    /// Makes the task of `key` wait for a slot if it is optional and would starve beside others. Returns its identifier
+    /// if it was sent.
     pub(super) fn require_task(&mut self, key: TaskKey) -> Option<JobId> {
+        if self.count_tasks() == 1 {
+            return None;
+        }
         let id = self.sent.iter().find(|(_, sent)| sent.task.key == key && sent.task.is_optional).map(|(&id, _)| id);
         self.requeue_tasks(|other| Some(other) == id);
         self.waiting.entry(key).and_modify(|task| task.is_optional = false);
@@ -71,7 +71,7 @@ impl TaskQueue {
     }
 
     /// Returns the first task that can start, which is then sent as `id`, and whether it is optional.
-    pub(super) fn poll_task(&mut self, now: Duration, id: JobId) -> Option<(TaskKey, bool)> {
+    pub(super) fn poll_task(&mut self, id: JobId) -> Option<(TaskKey, bool)> {
         let tasks = self.waiting.values().chain(self.sent.values().map(|sent| &sent.task));
         let first_chained = tasks.filter(|task| task.is_chained).map(|task| task.key.rank.number).min();
         let required = self.waiting.values().find(|task| {
@@ -81,7 +81,7 @@ impl TaskQueue {
         });
         let &Task { key, is_optional, .. } =
             required.or(self.waiting.values().next().filter(|_| self.sent.is_empty()))?;
-        self.sent.insert(id, SentTask { task: self.waiting.remove(&key)?, time: now, is_long: is_optional });
+        self.sent.insert(id, SentTask { task: self.waiting.remove(&key)?, is_long: is_optional });
         Some((key, is_optional))
     }
 
@@ -100,22 +100,14 @@ impl TaskQueue {
         (!std::mem::replace(&mut sent.is_long, true)).then_some(sent.task.key)
     }
 
-    /// Returns the key of task `id`, and an estimate of how long it has run.
-    pub(super) fn finish_task(&mut self, now: Duration, id: JobId) -> Option<(TaskKey, Duration)> {
-        let SentTask { task, time, is_long } = self.sent.remove(&id)?;
-        let is_queued = self.sent.range(..id).any(|(_, earlier)| !earlier.is_long);
-        let start_time = if is_long { time } else { time.max(self.free_time) };
-        if !is_long && !is_queued {
-            self.free_time = now;
-        }
-        Some((task.key, now - start_time))
+    pub(super) fn finish_task(&mut self, id: JobId) -> Option<TaskKey> {
+        self.sent.remove(&id).map(|sent| sent.task.key)
     }
 
-    /// Removes the task of `key`. Returns its identifier and how long it has run, if it was sent.
-    pub(super) fn cancel_task(&mut self, now: Duration, key: TaskKey) -> Option<(JobId, Duration)> {
+    /// Removes the task of `key`. Returns its identifier, if it was sent.
+    pub(super) fn cancel_task(&mut self, key: TaskKey) -> Option<JobId> {
         self.waiting.remove(&key);
-        let (&id, _) = self.sent.iter().find(|(_, sent)| sent.task.key == key)?;
-        Some((id, self.finish_task(now, id)?.1))
+        self.sent.extract_if(.., |_, sent| sent.task.key == key).next().map(|(id, _)| id)
     }
 
     pub(super) fn requeue_tasks(&mut self, is_lost: impl Fn(JobId) -> bool) {

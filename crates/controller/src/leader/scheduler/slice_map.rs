@@ -1,22 +1,26 @@
-//! Which workers cache the base of each slice of a dry run.
+//! Which workers cache the base of each share of a dry run.
 //!
-//! Slice `i` belongs to *share* `i % share_count`, so each share has ranges from all over the destinations. The `k`-th
-//! member *owns* share `k % share_count`. A share with one owner has the second copy of each slice on another worker. The
-//! map depends only on the members and on which of them respond, so a new leader finds the cached bases.
+//! The `k`-th member *owns* share `k % share_count`. The *holders* of a share are its owners, and owners of other shares until
+//! there are three. The map depends only on the members and on which of them respond, so a new leader finds the cached bases.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use metaroute_analysis::SliceSet;
+use metaroute_analysis::{SLICES_PER_SHARE, SliceSet};
 use metaroute_protocol::WorkerId;
 
 use super::workers::{Worker, Workers};
 
-pub(super) const SLICES_PER_SHARE: u32 = 8;
+/// With three, no share depends on one slow worker while another is lost. See `journal/burst-critical-path.md`.
+const MIN_HOLDER_COUNT: usize = 3;
+/// If fewer holders respond, other workers make a copy.
 const MIN_COPY_COUNT: usize = 2;
-/// The number of pseudorandom choices for a further copy, which spread the slices of many lost workers.
+/// The number of pseudorandom choices for such a copy, which spread the shares of many lost workers.
 const RANDOM_CHOICE_COUNT: u32 = 16;
+/// A holder that is no owner runs its own share too, so it gets a share only if it has more than this many tasks fewer.
+const FOREIGN_SHARE_LOAD: usize = 2;
+/// A worker runs more shares than this as one task, because it does not keep a base for each.
+pub(super) const MAX_SHARES_PER_WORKER: usize = 3;
 
 #[derive(Clone, Copy)]
 pub(super) struct SliceMap<'a> {
@@ -25,83 +29,69 @@ pub(super) struct SliceMap<'a> {
 }
 
 impl<'a> SliceMap<'a> {
-    pub(super) fn create_set(self, indexes: impl IntoIterator<Item = u32>) -> SliceSet {
-        SliceSet::new(indexes, self.share_count * SLICES_PER_SHARE)
+    pub(super) fn create_set(self, shares: impl IntoIterator<Item = u32>) -> SliceSet {
+        let list_slices = |share| (0..SLICES_PER_SHARE).map(move |range| range * self.share_count + share);
+        SliceSet::new(shares.into_iter().flat_map(list_slices), self.share_count * SLICES_PER_SHARE)
     }
 
-    /// Returns the share that the member at `index` owns.
-    pub(super) fn get_own_slices(self, index: usize) -> SliceSet {
-        self.create_set(self.list_slices(index as u32 % self.share_count))
+    /// Returns the share of the first of `slices`.
+    pub(super) fn get_share(self, slices: &SliceSet) -> u32 {
+        slices.indexes()[0] % self.share_count
     }
 
-    fn list_slices(self, share: u32) -> impl Iterator<Item = u32> {
-        (0..SLICES_PER_SHARE).map(move |range| range * self.share_count + share)
+    /// Lists the owners of `share`, whether or not they respond.
+    pub(super) fn list_owners(self, share: u32) -> impl Iterator<Item = &'a Worker> {
+        self.workers.members().iter().skip(share as usize).step_by(self.share_count as usize)
     }
 
-    /// Lists the responsive owners of the share of `slice`.
-    pub(super) fn list_owners(self, slice: u32) -> impl Iterator<Item = &'a Worker> + Clone {
-        let members = self.workers.members().iter().skip((slice % self.share_count) as usize);
-        members.step_by(self.share_count as usize).filter(|worker| worker.is_responsive)
-    }
-
-    /// Lists all responsive workers in the order in which they get a copy of `slice`.
-    fn list_candidates(self, slice: u32) -> impl Iterator<Item = &'a Worker> {
-        let (count, range) = (self.share_count, slice / self.share_count);
-        let second = slice + 1 + range * (count - 1) / SLICES_PER_SHARE;
-        let random = (0..RANDOM_CHOICE_COUNT).map(move |choice| mix_bits(slice * RANDOM_CHOICE_COUNT + choice));
-        let shares = [slice, second].into_iter().chain(random).chain(0..count);
+    /// Lists all members in the order in which they get a copy of `share`. Workers with consecutive numbers often share a
+    /// host, so the first ones are far apart. Their distances form no short cycle, so load can spread to all workers.
+    fn list_candidates(self, share: u32) -> impl Iterator<Item = &'a Worker> {
+        let (count, distance) = (self.share_count, 1 + (self.share_count - 1) * 2 / 7);
+        let random = (0..RANDOM_CHOICE_COUNT).map(move |choice| mix_bits(share * RANDOM_CHOICE_COUNT + choice));
+        let shares = [share, share + distance, share + 2 * distance + 1].into_iter().chain(random).chain(0..count);
         shares.map(move |share| share % count).unique().flat_map(move |share| self.list_owners(share))
     }
 
-    fn list_holders(self, slice: u32) -> impl Iterator<Item = &'a Worker> {
-        self.list_candidates(slice).take(self.list_owners(slice).count().max(MIN_COPY_COUNT))
+    /// Lists the responsive workers that cache `share`, the owners first.
+    pub(super) fn list_holders(self, share: u32) -> Vec<&'a Worker> {
+        let (mut candidates, is_responsive) = (self.list_candidates(share), |worker: &&Worker| worker.is_responsive);
+        let count = self.list_owners(share).count().max(MIN_HOLDER_COUNT);
+        let mut holders = candidates.by_ref().take(count).filter(is_responsive).collect_vec();
+        holders.extend(candidates.filter(is_responsive).take(MIN_COPY_COUNT.saturating_sub(holders.len())));
+        holders
     }
 
     /// Returns the slices that each responsive worker caches.
     pub(super) fn list_held_slices(self) -> BTreeMap<WorkerId, SliceSet> {
-        let slices = 0..self.share_count * SLICES_PER_SHARE;
-        self.group_slices(slices.flat_map(|slice| self.list_holders(slice).map(move |worker| (worker.id, slice))))
+        let list_pairs = |share| self.list_holders(share).into_iter().map(move |worker| (worker.id, share));
+        let shares = (0..self.share_count).flat_map(list_pairs).into_group_map();
+        shares.into_iter().map(|(worker, shares)| (worker, self.create_set(shares))).collect()
     }
 
-    /// Divides all slices. A share goes to the owner with the least load, and what exceeds its quota to second copies.
-    /// The result is empty if no worker responds.
-    pub(super) fn assign_slices(self, get_load: impl Fn(&Worker) -> usize) -> BTreeMap<WorkerId, SliceSet> {
-        let (mut assigned, mut recipients) = (Vec::new(), BTreeSet::new());
+    /// Gives each share to a holder: to the owner with the least load, unless another has far less. The result is empty if
+    /// no worker responds.
+    pub(super) fn assign_shares(self, get_load: impl Fn(&Worker) -> usize) -> BTreeMap<WorkerId, Vec<u32>> {
+        let (mut assigned, mut foreign_counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
         for share in 0..self.share_count {
-            let owner = (self.list_owners(share))
-                .min_by_key(|worker| (worker.get_quota() == 0, get_load(worker), Reverse(worker.get_quota())));
-            let quota = owner.map_or(0, Worker::get_quota);
-            let mut excess = if self.list_owners(share).count() > 1 { 0 } else { SLICES_PER_SHARE - quota };
-            for slice in self.list_slices(share) {
-                // With several slices of slightly slower workers, a recipient would be the last instead.
-                let can_receive = |worker: &&Worker| match quota {
-                    0 => worker.get_quota() > 0,
-                    _ => worker.get_quota() == SLICES_PER_SHARE && !recipients.contains(&worker.id),
-                };
-                let recipient = (excess > 0).then(|| self.list_holders(slice).find(can_receive)).flatten();
-                recipients.extend(recipient.map(|worker| worker.id));
-                excess -= u32::from(recipient.is_some());
-                let worker = recipient.or(owner).or_else(|| self.list_candidates(slice).next());
-                assigned.extend(worker.map(|worker| (worker.id, slice)));
-            }
+            let is_owner = |worker: &Worker| self.list_owners(share).any(|owner| owner.id == worker.id);
+            let get_cost = |worker: &&Worker| {
+                let foreign_count = foreign_counts.get(&worker.id).copied().unwrap_or(0);
+                (worker.is_cold, get_load(worker) + foreign_count + FOREIGN_SHARE_LOAD * usize::from(!is_owner(worker)))
+            };
+            let Some(worker) = self.list_holders(share).into_iter().min_by_key(get_cost) else { break };
+            *foreign_counts.entry(worker.id).or_default() += usize::from(!is_owner(worker));
+            assigned.entry(worker.id).or_default().push(share);
         }
-        self.group_slices(assigned)
+        assigned
     }
 
-    /// Returns the worker that repeats `slice` for those in `excluded`. Other owners divide a share evenly.
-    pub(super) fn find_substitute(self, slice: u32, excluded: &[WorkerId]) -> Option<WorkerId> {
-        let is_allowed = |worker: &&Worker| !excluded.contains(&worker.id);
-        let owners = self.list_owners(slice).filter(is_allowed).filter(|worker| worker.get_quota() > 0);
-        let owner = owners.cycle().nth((slice / self.share_count) as usize);
-        owner.or_else(|| self.list_candidates(slice).find(is_allowed)).map(|worker| worker.id)
-    }
-
-    pub(super) fn group_slices(
-        self,
-        assigned: impl IntoIterator<Item = (WorkerId, u32)>,
-    ) -> BTreeMap<WorkerId, SliceSet> {
-        let groups = assigned.into_iter().into_group_map().into_iter();
-        groups.map(|(worker, indexes)| (worker, self.create_set(indexes))).collect()
+    /// Returns the worker that repeats `share` for those in `excluded`: if possible the holder with the least load.
+    pub(super) fn find_substitute(self, share: u32, excluded: &[WorkerId]) -> Option<WorkerId> {
+        let is_allowed = |worker: &&Worker| worker.is_responsive && !excluded.contains(&worker.id);
+        let holders = self.list_holders(share).into_iter().filter(is_allowed);
+        let holder = holders.min_by_key(|worker| (worker.is_cold, worker.get_load()));
+        holder.or_else(|| self.list_candidates(share).find(is_allowed)).map(|worker| worker.id)
     }
 }
 
@@ -122,42 +112,50 @@ mod tests {
         workers
     }
 
-    /// Checks that each slice is assigned once, to a worker that caches it. Returns the size of each set.
-    fn count_assigned_slices(map: SliceMap) -> Vec<usize> {
-        let (assigned, held) = (map.assign_slices(|_| 0), map.list_held_slices());
-        assert!(assigned.iter().all(|(worker, slices)| held[worker].includes(slices)));
-        let indexes = assigned.values().flat_map(SliceSet::indexes).copied().sorted();
-        assert!(indexes.eq(0..map.share_count * SLICES_PER_SHARE));
-        assigned.values().map(|slices| slices.indexes().len()).collect()
+    /// Checks that each share is assigned once, to a worker that caches it. Returns the number of shares of each worker.
+    fn count_assigned_shares(map: SliceMap) -> Vec<usize> {
+        let (assigned, held) = (map.assign_shares(|_| 0), map.list_held_slices());
+        assert!(assigned.iter().all(|(worker, shares)| held[worker].includes(&map.create_set(shares.clone()))));
+        assert!(assigned.values().flatten().copied().sorted().eq(0..map.share_count));
+        assigned.values().map(Vec::len).collect()
     }
 
     #[test]
-    fn eight_workers_that_cache_them_take_the_slices_of_a_lost_one() {
+    fn the_loss_of_a_worker_needs_no_new_copy() {
         let (all, remaining) = (create_workers(136, |_| true), create_workers(136, |&id| id != WorkerId(50)));
         let [before, after] = [&all, &remaining].map(|workers| SliceMap { workers, share_count: 136 });
         let held = before.list_held_slices();
-        assert!(held.values().all(|slices| slices.indexes().len() == 16));
-        assert!(after.assign_slices(|_| 0).iter().all(|(worker, slices)| held[worker].includes(slices)));
-        assert_eq!(count_assigned_slices(after).into_iter().counts(), [(8, 127), (9, 8)].into());
+        assert!(held.values().all(|slices| slices.indexes().len() == 24));
+        assert!(after.list_held_slices().iter().all(|(worker, slices)| held[worker] == *slices));
+        assert_eq!(count_assigned_shares(after).into_iter().counts(), [(1, 134), (2, 1)].into());
     }
 
     #[test]
-    fn the_slices_of_half_of_the_workers_are_spread() {
+    fn the_shares_of_half_of_the_workers_are_spread() {
         let workers = create_workers(136, |&id| id > WorkerId(68));
-        assert!(
-            count_assigned_slices(SliceMap { workers: &workers, share_count: 136 }).iter().all(|&count| count <= 24)
-        );
+        let counts = count_assigned_shares(SliceMap { workers: &workers, share_count: 136 });
+        assert!(counts.iter().all(|&count| count <= 3), "{counts:?}");
     }
 
     #[test]
-    fn any_responsive_workers_get_every_slice() {
+    fn any_responsive_workers_get_every_share() {
         for (worker_count, share_count) in (1..=6).cartesian_product(1..=7) {
             for mask in 1..1_u32 << worker_count {
                 let mut workers = create_workers(worker_count, |id| mask >> (id.0 - 1) & 1 == 1);
                 workers.set_cold(WorkerId(2), true);
-                count_assigned_slices(SliceMap { workers: &workers, share_count });
+                count_assigned_shares(SliceMap { workers: &workers, share_count });
             }
         }
+    }
+
+    #[test]
+    fn a_share_leaves_only_an_owner_that_is_far_behind() {
+        let workers = create_workers(136, |_| true);
+        let map = SliceMap { workers: &workers, share_count: 136 };
+        let has_share = |load| {
+            map.assign_shares(|worker| if worker.id == WorkerId(7) { load } else { 1 }).contains_key(&WorkerId(7))
+        };
+        assert_eq!([3, 4].map(has_share), [true, false]);
     }
 
     #[test]
@@ -165,8 +163,8 @@ mod tests {
         let workers = create_workers(1000, |&id| id != WorkerId(999));
         let map = SliceMap { workers: &workers, share_count: 142 };
         assert!(map.list_held_slices().values().all(|slices| slices.indexes().len() == 8));
-        let first = map.assign_slices(|_| 0);
-        let second = map.assign_slices(|worker| usize::from(first.contains_key(&worker.id)));
+        let first = map.assign_shares(|_| 0);
+        let second = map.assign_shares(|worker| usize::from(first.contains_key(&worker.id)));
         assert_eq!(first.keys().chain(second.keys()).unique().count(), 2 * 142);
     }
 }

@@ -1,11 +1,10 @@
 //! What the scheduler knows about each worker.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use metaroute_protocol::WorkerId;
 
-use super::{queue::TaskQueue, speed::Speed};
+use super::queue::TaskQueue;
 
 #[derive(Clone, Default)]
 pub(super) struct Worker {
@@ -14,19 +13,13 @@ pub(super) struct Worker {
     /// Whether its routers are exchanging routes, which takes half of the core from a job.
     pub(super) is_converging: bool,
     /// Whether the process has restarted, and has not converged its bases yet.
-    is_cold: bool,
-    speed: Speed,
+    pub(super) is_cold: bool,
     pub(super) queue: TaskQueue,
 }
 
 impl Worker {
     pub(super) fn get_load(&self) -> usize {
         self.queue.count_tasks() + usize::from(self.is_converging)
-    }
-
-    /// Returns the number of slices of its share that the worker runs, if another can run the rest.
-    pub(super) fn get_quota(&self) -> u32 {
-        if self.is_cold { 0 } else { self.speed.get_quota() }
     }
 }
 
@@ -35,7 +28,7 @@ pub(super) struct Workers {
     /// In ascending order of their identifiers.
     members: Vec<Worker>,
     responsive: Vec<WorkerId>,
-    /// Increases whenever the members, their responsiveness or a quota changes.
+    /// Increases whenever the members, or which of them respond or are cold, change.
     revision: u64,
     /// The workers that may be able to start a task.
     pub(super) candidates: BTreeSet<WorkerId>,
@@ -98,20 +91,6 @@ impl Workers {
     pub(super) fn set_cold(&mut self, id: WorkerId, is_cold: bool) {
         let was_cold = self.get_mut(id).map(|worker| std::mem::replace(&mut worker.is_cold, is_cold));
         self.revision += u64::from(was_cold == Some(!is_cold));
-    }
-
-    /// See [`Speed::record_duration`].
-    pub(super) fn record_duration(&mut self, now: Duration, id: WorkerId, duration: Duration, median: Duration) {
-        if let Some(worker) = self.get_mut(id)
-            && worker.speed.record_duration(now, duration, median)
-        {
-            tracing::info!(worker = id.0, slice_count = worker.speed.get_quota(), "a slow worker gets fewer slices");
-            self.revision += 1;
-        }
-    }
-
-    pub(super) fn expire_reductions(&mut self, now: Duration) {
-        self.members.iter_mut().for_each(|worker| self.revision += u64::from(worker.speed.expire_reduction(now)));
     }
 }
 
