@@ -270,7 +270,8 @@ impl PrefixList {
         self.key
     }
 
-    pub(crate) fn slot(&self) -> Option<ListKey> {
+    /// Identifies a list from a file or a `let` across versions. No two lists of a program have the same.
+    pub fn slot(&self) -> Option<ListKey> {
         self.slot.map(NonZeroU64::get)
     }
 

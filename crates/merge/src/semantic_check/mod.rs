@@ -12,6 +12,7 @@ mod comparison;
 mod formula;
 mod intervals;
 mod links;
+mod list_edits;
 mod prefixes;
 mod report;
 mod solver;
@@ -26,6 +27,7 @@ use comparison::{Comparison, Progress};
 use intervals::Intervals;
 use itertools::Itertools;
 use links::Links;
+use list_edits::ListEdits;
 use metaroute_network::Network;
 use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
 use metaroute_policy::{
@@ -34,7 +36,7 @@ use metaroute_policy::{
 use quick_cache::sync::Cache;
 pub use report::SemanticConflict;
 use report::Violation;
-use solver::{BudgetExceeded, Solver};
+use solver::{Budget, BudgetExceeded, Solver};
 use std::sync::{Arc, LazyLock};
 use step::Converter;
 use version::{Projection, Version};
@@ -108,7 +110,7 @@ impl MergeChecker {
     ) -> Result<(), Box<SemanticConflict>> {
         let MergeVersions { base, local, deployed } = &self.0;
         let versions = [&**base, local, deployed, &Version::new(merged.clone(), vec![deployed.clone(), local.clone()])];
-        let violation = find_violation(versions, network, scope).unwrap_or(Some(Violation::TooComplex));
+        let violation = search_inputs(versions, network, scope).unwrap_or(Some(Violation::TooComplex));
         let Some(violation) = violation else { return Ok(()) };
         // Only a conflict pays for the second base.
         let [base, local, deployed, merged] = versions;
@@ -117,7 +119,7 @@ impl MergeChecker {
             apply_common_refreshes(MergeVersions { base: base_files, local: local_files, deployed: deployed_files });
         let is_correct = refreshed.and_then(|sources| compile_uncached(&sources).ok()).is_some_and(|policy| {
             let versions = [&Version::new(policy, vec![self.0.base.clone()]), local, deployed, merged];
-            matches!(find_violation(versions, network, scope), Ok(None))
+            matches!(search_inputs(versions, network, scope), Ok(None))
         });
         if is_correct { Ok(()) } else { Err(violation.to_conflict(versions).into()) }
     }
@@ -133,10 +135,27 @@ impl MergeVersions<&Sources> {
     }
 }
 
+/// As [`find_violation`], but tries [`ListEdits`] once the search is long.
+fn search_inputs<'a>(
+    versions: [&'a Version; 4],
+    network: Option<&'a Network>,
+    scope: Scope,
+) -> Result<Option<Violation<'a>>, BudgetExceeded> {
+    let is_correct =
+        |versions: [&Version; 4]| matches!(find_violation(versions, network, scope, Budget::default()), Ok(None));
+    let list_edits = (scope == Scope::AllInputs).then(|| ListEdits::find(versions)).flatten();
+    let shortcut = list_edits.ok_or(BudgetExceeded).and_then(|edits| {
+        let result = find_violation(versions, network, scope, Budget::SHORT);
+        result.or_else(|error| if edits.check_separately(is_correct) { Ok(None) } else { Err(error) })
+    });
+    shortcut.or_else(|_| find_violation(versions, network, scope, Budget::default()))
+}
+
 fn find_violation<'a>(
     versions: [&'a Version; 4],
     network: Option<&'a Network>,
     scope: Scope,
+    budget: Budget,
 ) -> Result<Option<Violation<'a>>, BudgetExceeded> {
     // A generated component comes and goes with its uses, so it counts only if all versions have it.
     let is_common =
@@ -170,7 +189,7 @@ fn find_violation<'a>(
 
     let declarations = assume_declarations(versions);
     let links = Links::new(network, versions[MERGED], declarations.clone());
-    let mut solver = Solver { budget: Default::default(), prefixes: Default::default(), links };
+    let mut solver = Solver { budget, prefixes: Default::default(), links };
     for is_extension in [true, false] {
         let get_action = |component: &'a Component| -> &'a Action {
             if is_extension { &component.extend } else { &component.originate }

@@ -13,12 +13,21 @@ const LONG_SEARCH_VISIT_COUNT: usize = 500_000;
 
 pub(super) struct BudgetExceeded;
 
-#[derive(Default)]
 pub(super) struct Budget {
     visit_count: usize,
+    max_visit_count: usize,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { visit_count: 0, max_visit_count: MAX_VISIT_COUNT }
+    }
 }
 
 impl Budget {
+    /// Ends a search once it is long.
+    pub(super) const SHORT: Self = Self { visit_count: 0, max_visit_count: 2 * LONG_SEARCH_VISIT_COUNT };
+
     pub(super) fn is_long_search(&self) -> bool {
         self.visit_count > LONG_SEARCH_VISIT_COUNT
     }
@@ -26,7 +35,7 @@ impl Budget {
     pub(super) fn count_visits(&mut self, count: usize) -> Result<(), BudgetExceeded> {
         poll_cancellation();
         self.visit_count += count;
-        if self.visit_count > MAX_VISIT_COUNT { Err(BudgetExceeded) } else { Ok(()) }
+        if self.visit_count > self.max_visit_count { Err(BudgetExceeded) } else { Ok(()) }
     }
 }
 

@@ -4,7 +4,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 
 /// Sorted, disjoint blocks.
-pub(super) struct Blocks(Vec<IpNet>);
+pub(crate) struct Blocks(Vec<IpNet>);
 
 impl FromIterator<IpNet> for Blocks {
     fn from_iter<I: IntoIterator<Item = IpNet>>(prefixes: I) -> Self {
@@ -15,7 +15,7 @@ impl FromIterator<IpNet> for Blocks {
 }
 
 impl Blocks {
-    pub(super) fn overlaps(&self, prefix: &IpNet) -> bool {
+    pub(crate) fn overlaps(&self, prefix: &IpNet) -> bool {
         let (before, after) = self.0.split_at(self.0.partition_point(|block| block < prefix));
         before.last().is_some_and(|block| block.contains(prefix))
             || after.first().is_some_and(|block| prefix.contains(block))

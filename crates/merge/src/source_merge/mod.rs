@@ -19,6 +19,7 @@ mod tree;
 use crate::conflict::{BASE, DEPLOYED, LOCAL, MAX_CONFLICT_COUNT, merge_value};
 use crate::source_diff::{FileVersions, MAX_LINE_COUNT, align_files, count_lines};
 use crate::{Conflict, Excerpt, Merge, MergeVersions};
+pub(crate) use blocks::Blocks;
 use check::MergeCheck;
 use elision::Elision;
 use itertools::Itertools;

@@ -74,13 +74,16 @@ pub(super) fn merge_record_lines(name: &str, [base, local, deployed]: [&SourceTe
     for (offset, lines) in &added.chunk_by(|(offset, _)| *offset) {
         insertions.entry(skip_removed(offset)?).or_default().extend(lines.map(|(_, line)| line));
     }
+    let lines = insertions.values().flatten().copied().collect_vec();
+    let files =
+        DataFile::parse_each(name, &lines.iter().map(|line| format_file(&mut [*line].into_iter())).collect_vec());
+    // The last record is the greatest of a sorted file.
+    let records =
+        BTreeMap::from_iter(lines.into_iter().zip(files.into_iter().map(|file| file.ok()?.records.pop_first())));
     let (mut merged, mut cursor) = (TextBuilder::default(), 0);
     for (offset, mut lines) in insertions {
         merged.push_range(base, cursor..offset);
-        // The last record is the greatest of a sorted file.
-        lines.sort_by_cached_key(|line| {
-            DataFile::parse(name, &format_file(&mut [*line].into_iter())).ok()?.records.pop_first()
-        });
+        lines.sort_by_key(|line| records[line]);
         lines.into_iter().dedup().for_each(|line| merged.push_str(line));
         cursor = offset + removed.get(&offset).map_or(0, |line| line.len());
     }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::stored_vrps::{CSV_ROW, JSON_ROW, StoredVrps};
-use super::{bgpq4, is_json, rpki};
+use super::{Entries, bgpq4, is_json, rpki};
 use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
 use crate::{PrefixRange, SourceText};
 
@@ -41,16 +41,26 @@ pub struct DataRecord {
 impl DataFile {
     /// Parses the `.csv` or `.json` file `path` by the rules of a new submission.
     pub fn parse(path: &str, text: &str) -> Result<Self, String> {
+        Self::parse_with(path, text, rpki::parse_vrps)
+    }
+
+    /// As [`Self::parse`] for each of many small texts, which would otherwise each start a thread.
+    pub fn parse_each(path: &str, texts: &[String]) -> Vec<Result<Self, String>> {
+        let parse_text = |text: &String| Self::parse_with(path, text, rpki::parse_in_current_pool);
+        run_in_pool(false, || texts.iter().map(parse_text).collect())
+    }
+
+    fn parse_with(
+        path: &str,
+        text: &str,
+        parse_vrps: fn(&str, &str) -> Result<Entries<rpki::Vrp>, String>,
+    ) -> Result<Self, String> {
         let Some(Ok((list_name, entries))) = is_json(path).then(|| bgpq4::parse_named_list(text)) else {
-            return Self::parse_vrps(path, text);
+            let records = parse_vrps(path, text)?.refuse_defect()?.into_iter().map_into().collect();
+            return Ok(Self { format: DataFormat::from_vrp_path(path), records });
         };
         let records = entries.refuse_defect()?.into_iter().map(|range| DataRecord { asn: None, range });
         Ok(Self { format: DataFormat::Bgpq4 { list_name }, records: records.collect() })
-    }
-
-    fn parse_vrps(path: &str, text: &str) -> Result<Self, String> {
-        let vrps = rpki::parse_vrps(path, text)?.refuse_defect()?;
-        Ok(Self { format: DataFormat::from_vrp_path(path), records: vrps.into_iter().map_into().collect() })
     }
 
     /// Returns one line for each record, sorted and without other fields. Expiry times change in every RPKI export,
