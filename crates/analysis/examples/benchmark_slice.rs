@@ -12,8 +12,6 @@ use std::{error::Error, path::Path, sync::Arc, time::Instant};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// As in a cluster.
-
 fn main() -> Result<(), Box<dyn Error>> {
     let [_, network, assertions, slice, policies @ ..] = &std::env::args().collect::<Vec<_>>()[..] else {
         return Err("expected NETWORK ASSERTIONS INDEX/COUNT BASE EDIT...".into());
