@@ -1,6 +1,6 @@
 //! Finds the new rules of a change that no link can match, whatever the prefix and the route.
 
-use foldhash::{HashMap, quality::FixedState};
+use foldhash::quality::FixedState;
 use itertools::Itertools;
 use metaroute_network::{ArcContext, Bindings, Network};
 use metaroute_policy::{ABSENT, Action, Comparison, Condition, Context, Domain, Operand, Policy, Program, Span, Value};
@@ -12,6 +12,8 @@ const MAX_EVALUATION_COUNT: usize = 2_000_000;
 
 /// A `deny` rule, or a branch or row of an `extend` action with the span of its first operation.
 type Rule<'a> = (Cow<'a, Condition>, Span);
+/// A child of an action, with the condition of a branch or row.
+type Branch<'a> = (Option<Cow<'a, Condition>>, &'a Action);
 
 /// Returns a warning if `policy` has a rule that `base` lacks and that is false on every link. `bindings` are its own.
 pub(crate) fn describe_unmatched_rules(
@@ -19,9 +21,9 @@ pub(crate) fn describe_unmatched_rules(
     network: &Network,
     bindings: &Bindings,
 ) -> Option<String> {
-    let (program, rules) = (&*policy.program, list_rules(&policy.program));
+    let (program, [old_rules, rules]) = (&*policy.program, list_differing_rules([&base.program, &policy.program]));
     let (mut unmatched, mut has_matched_rule, mut remaining_count) = (Vec::new(), false, MAX_EVALUATION_COUNT);
-    for (condition, span) in list_new_rules((&base.program, &list_rules(&base.program)), (program, &rules)) {
+    for (condition, span) in list_new_rules((&base.program, &old_rules), (program, &rules)) {
         let create_context = |arc| ArcContext { program, network, bindings, arc, prefix: Default::default() };
         let is_false = |context| decide_condition(condition, &context, &mut remaining_count) == Some(false);
         match network.list_arcs().map(create_context).all(is_false) {
@@ -31,7 +33,9 @@ pub(crate) fn describe_unmatched_rules(
     }
     // A call of a definition often needs only some of its branches.
     if has_matched_rule && !unmatched.is_empty() {
-        let use_counts = rules.iter().map(|rule| rule.1).counts();
+        let mut all_rules = Vec::from_iter(list_denials(program));
+        program.components.iter().for_each(|component| append_rules((None, &component.extend), &mut all_rules));
+        let use_counts = all_rules.iter().map(|rule| rule.1).counts();
         unmatched.retain(|span| use_counts[span] == 1);
     }
     let mut spans = unmatched.into_iter().sorted().dedup();
@@ -40,33 +44,81 @@ pub(crate) fn describe_unmatched_rules(
     Some(format!("{location}: the condition of this new rule matches no link{}", others.unwrap_or_default()))
 }
 
-fn list_rules(program: &Program) -> Vec<Rule<'_>> {
-    let mut rules = Vec::from_iter(program.denials.iter().map(|rule| (Cow::Borrowed(&rule.condition), rule.span)));
-    program.components.iter().for_each(|component| _ = append_rules(&component.extend, &mut rules));
-    rules.retain(|(condition, _)| !matches!(**condition, Condition::Constant(_)));
+/// Lists at least the rules in which `programs` differ, without reading the actions that they share.
+fn list_differing_rules(programs: [&Program; 2]) -> [Vec<Rule<'_>>; 2] {
+    let mut rules =
+        remove_common_ends(programs.map(|program| list_denials(program).collect()), |old, new| old.0 == new.0);
+    let actions =
+        programs.map(|program| program.components.iter().map(|component| (None, &component.extend)).collect());
+    append_differing_rules(actions, &mut rules);
     rules
 }
 
-/// Returns the span of the first operation of `action`.
-fn append_rules<'a>(action: &'a Action, rules: &mut Vec<Rule<'a>>) -> Span {
-    if let Action::Apply(_, span) = action {
-        return *span;
+fn list_denials(program: &Program) -> impl Iterator<Item = Rule<'_>> {
+    let denials = program.denials.iter().filter(|denial| !matches!(denial.condition, Condition::Constant(_)));
+    denials.map(|denial| (Cow::Borrowed(&denial.condition), denial.span))
+}
+
+fn append_differing_rules<'a>(branches: [Vec<Branch<'a>>; 2], rules: &mut [Vec<Rule<'a>>; 2]) {
+    let [old, new] = remove_common_ends(branches, |old, new| is_shared(old.1, new.1) && old.0 == new.0);
+    if old.len() != new.len() {
+        for (branches, rules) in [old, new].into_iter().zip(rules) {
+            branches.into_iter().for_each(|branch| append_rules(branch, rules));
+        }
+        return;
     }
-    let mut first_span = None;
-    for (index, child) in action.list_children().enumerate() {
-        let span = append_rules(child, rules);
-        let condition = match action {
-            Action::If { branches, .. } => branches.get(index).map(|(condition, _)| Cow::Borrowed(condition)),
-            // A `match` without a default must list every value.
-            Action::Match { operand, arms, default: Some(_) } => (arms.get(index)).map(|&(value, _)| {
-                Cow::Owned(Condition::Compare(*operand, Comparison::Equal, Operand::Constant(value)))
-            }),
-            _ => None,
-        };
-        rules.extend(condition.map(|condition| (condition, span)));
-        first_span.get_or_insert(span);
+    for (old, new) in old.into_iter().zip(new) {
+        let actions = [old.1, new.1];
+        if old.0 != new.0 {
+            for ((condition, action), rules) in [old, new].into_iter().zip(&mut *rules) {
+                rules.extend(condition.map(|condition| (condition, find_first_span(action))));
+            }
+        }
+        if !is_shared(actions[0], actions[1]) {
+            append_differing_rules(actions.map(|action| list_branches(action).collect()), rules);
+        }
     }
-    first_span.unwrap_or_default()
+}
+
+fn append_rules<'a>((condition, action): Branch<'a>, rules: &mut Vec<Rule<'a>>) {
+    rules.extend(condition.map(|condition| (condition, find_first_span(action))));
+    list_branches(action).for_each(|branch| append_rules(branch, rules));
+}
+
+fn list_branches(action: &Action) -> impl Iterator<Item = Branch<'_>> {
+    let get_condition = move |index: usize| match action {
+        Action::If { branches, .. } => Some(Cow::Borrowed(&branches.get(index)?.0)),
+        // A `match` without a default must list every value.
+        Action::Match { operand, arms, default: Some(_) } => {
+            Some(Cow::Owned(Condition::Compare(*operand, Comparison::Equal, Operand::Constant(arms.get(index)?.0))))
+        }
+        _ => None,
+    };
+    action.list_children().enumerate().map(move |(index, child)| (get_condition(index), child))
+}
+
+fn find_first_span(action: &Action) -> Span {
+    match action {
+        Action::Apply(_, span) => *span,
+        _ => action.list_children().next().map(find_first_span).unwrap_or_default(),
+    }
+}
+
+/// Whether both have the same rules because the compiler has reused the nodes, or neither has a rule.
+fn is_shared(old: &Action, new: &Action) -> bool {
+    let list_addresses = |action: &Action| {
+        let mut children = action.list_children().map(|child| std::ptr::from_ref(child).addr());
+        [children.next(), children.last()]
+    };
+    list_addresses(old) == list_addresses(new)
+}
+
+fn remove_common_ends<T>([mut old, mut new]: [Vec<T>; 2], is_equal: impl Fn(&T, &T) -> bool) -> [Vec<T>; 2] {
+    while old.last().zip(new.last()).is_some_and(|(old, new)| is_equal(old, new)) {
+        _ = (old.pop(), new.pop());
+    }
+    let start = old.iter().zip(&new).take_while(|(old, new)| is_equal(old, new)).count();
+    [old.split_off(start), new.split_off(start)]
 }
 
 /// Lists the rules whose test of the link occurs more often than in the base.
@@ -74,14 +126,8 @@ fn list_new_rules<'a, 'r>(
     (base, old): (&Program, &[Rule]),
     (program, new): (&Program, &'r [Rule<'a>]),
 ) -> impl Iterator<Item = &'r Rule<'a>> {
-    let is_equal = |(old, new): &(&Rule, &Rule)| old.0 == new.0;
-    let start = old.iter().zip(new).take_while(is_equal).count();
-    let suffix_length = old[start..].iter().rev().zip(new[start..].iter().rev()).take_while(is_equal).count();
-    let mut counts = HashMap::<u64, usize>::default();
-    old[start..old.len() - suffix_length]
-        .iter()
-        .for_each(|rule| *counts.entry(hash_link_test(&rule.0, base)).or_default() += 1);
-    new[start..new.len() - suffix_length].iter().filter(move |rule| {
+    let mut counts = old.iter().map(|rule| hash_link_test(&rule.0, base)).counts();
+    new.iter().filter(move |rule| {
         let count = counts.get_mut(&hash_link_test(&rule.0, program)).filter(|count| **count > 0);
         count.map(|count| *count -= 1).is_none()
     })
