@@ -80,3 +80,11 @@ What remains is proportional to the policy: the second compilation, and two pass
   regression case undid a colleague's drain that way, so merged rollouts do not count.
 - The hash of a `match` first depended on the order of its rows.
 - The comparison with the reference evaluator on random policies found a joined condition that was already decided, and a panic from it.
+
+## Two later corrections
+
+- **Order of steps.** Steps that all versions have were removed before the others were compared, so a merge could run an edited step
+  in an order that neither side ran. A step that only one side has must now keep its position among that side's steps.
+- **Two RPKI refreshes.** A VRP that both removed looked like a removed rule, which a new customer's filter might replace. Merging through
+  each intermediate version would decide that, at one compilation for each. Instead, a conflict is checked once more against a base with
+  the RPKI changes that both sides have. Only a conflict pays for it: 0.4 s at 3,000 rules.
