@@ -17,9 +17,9 @@ use crate::file_index::FileIndex;
 use crate::limits::{MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
 use crate::memo::{Memoized, get_or_compute};
 use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
-
 use crate::registry::{bgpq4, has_extension, is_json, normalize_vrps};
 use crate::syntax::lexer::{Lexer, TokenKind, find_line_end};
+use crate::syntax::list_tokens;
 use crate::weak_cache::{Retained, get_or_build};
 use crate::{SourceText, Sources};
 
@@ -227,6 +227,16 @@ impl Sources {
             export.0.iter().for_each(|normalized| text.clone_from(normalized));
         }
         self
+    }
+
+    /// Returns the name in the `policy` declaration, which only the root file can have. It compiles nothing.
+    pub fn find_policy_name(&self) -> Option<String> {
+        let text: &str = self.files.get(&self.root)?;
+        let tokens = list_tokens(text).filter(|token| token.kind != TokenKind::Comment);
+        let mut windows = tokens.map(|token| &text[token.span.start as usize..token.span.end as usize]).tuple_windows();
+        let (_, name, _) =
+            windows.find(|&(keyword, _, operator)| keyword.eq_ignore_ascii_case("policy") && operator == "=")?;
+        Some(name.to_owned())
     }
 
     /// Returns those of `names` that the root does not refer to, directly or through its imports.

@@ -2,11 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use itertools::Itertools;
 use metaroute_api::{ApiError, ApiResult, check_edited_policy};
 use metaroute_merge::{InventoryDiff, SourceDiff};
 use metaroute_network::NetworkFiles;
-use metaroute_policy::syntax::{TokenKind, list_tokens};
 use metaroute_policy::{SourceText, Sources};
 use metaroute_protocol::{
     Authorization, Blob, BlobId, BlobPatch, MAX_DIRECT_LENGTH, RolloutRequest, Verdict, VerdictState,
@@ -53,7 +51,7 @@ impl Submission {
         let check_policy = |policy| check_edited_policy(policy, || committed.as_ref().map(decode_blob).transpose());
         let (policy, check) =
             request.policy.as_ref().filter(|_| !request.is_proved_after_merge()).map(check_policy).transpose()?.unzip();
-        let policy_name = request.policy.as_ref().filter(|_| check.is_none()).and_then(find_policy_name);
+        let policy_name = request.policy.as_ref().filter(|_| check.is_none()).and_then(Sources::find_policy_name);
         let network_files = request.network.take();
         let network = network_files.as_ref().map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
         if let Some((network, policy)) = network.as_ref().zip(policy) {
@@ -112,16 +110,6 @@ impl Submission {
     pub fn get_policy_id(&self) -> Option<BlobId> {
         self.policy.as_ref().map(Blob::id)
     }
-}
-
-/// Returns the name in the `policy` declaration, which only the root file can have.
-fn find_policy_name(sources: &Sources) -> Option<String> {
-    let text: &str = sources.files.get(&sources.root)?;
-    let tokens = list_tokens(text).filter(|token| token.kind != TokenKind::Comment);
-    let mut windows = tokens.map(|token| &text[token.span.start as usize..token.span.end as usize]).tuple_windows();
-    let (_, name, _) =
-        windows.find(|&(keyword, _, operator)| keyword.eq_ignore_ascii_case("policy") && operator == "=")?;
-    Some(name.to_owned())
 }
 
 /// The name of the root file is no part of it.

@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
 use metaroute_api::{
     ApiError, ApiResult, NetworkReader, async_trait, format_routes, parse_routes_request, to_audit_report,
 };
 use metaroute_network::RouterId;
-use metaroute_policy::compile;
+use metaroute_policy::Sources;
 use metaroute_protocol::{
     AuditReport, AuditRequest, Blob, Identity, LocalReport, NodeState, NodeStatus, Placement, Query, ReadError,
     ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerId, WorkerStatus,
@@ -86,8 +85,7 @@ impl Reader {
             }
             (status.committed_version, status.deployed_version) =
                 (active.version, state.deployed_version.min(active.version));
-            status.policy_name =
-                compile(&blobs.decode_shared(active.sources)?).map_err(|error| anyhow!("{error}"))?.name;
+            status.policy_name = blobs.decode_arc::<Sources>(active.sources)?.find_policy_name().unwrap_or_default();
             status.router_count = network.router_count();
             (status.events, status.event_count) = network.summarize_events();
         }
