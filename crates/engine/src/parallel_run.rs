@@ -21,6 +21,9 @@ const RECHECK_BLOCK_INTERVAL: usize = 32;
 /// The number of routers at which it rechecks such a class, times the number of rules, all of which it evaluates.
 const RECHECK_RULE_COUNT: usize = 4096;
 const MAX_RECHECK_ROUTER_COUNT: usize = 256;
+/// With more rules than `RECHECK_RULE_COUNT`, later samples than this are thinned out. Their time would grow with the product of the
+/// classes and the rules.
+const MIN_RECHECK_SAMPLE_COUNT: usize = 32;
 /// Repairs stop when they have cost more than they saved by the run of one block, and of one more in this many.
 const MAX_LOSS_FRACTION: usize = 32;
 /// A block from empty tables takes as long for this many arcs as a repair does for one extension.
@@ -118,7 +121,11 @@ impl<'a> ParallelRun<'a> {
                     true => ClassState::Kept(Arc::new(table)),
                     false => ClassState::Audited(table.findings),
                 };
-                self.save_tables(block, is_rechecked).into_iter().zip(class_ids).map(create_state).collect_vec()
+                self.save_tables(block, is_rechecked.then_some(index / RECHECK_BLOCK_INTERVAL))
+                    .into_iter()
+                    .zip(class_ids)
+                    .map(create_state)
+                    .collect_vec()
             } else {
                 block.audit(self.model, self.graph).into_iter().map(ClassState::Audited).collect()
             };
@@ -239,20 +246,21 @@ impl<'a> ParallelRun<'a> {
         results.into_iter().flatten().collect()
     }
 
-    /// If `is_rechecked`, the audit uses no prefilters, and the reference evaluator audits the first class too, unless the policy
+    /// With a `sample_index`, the audit uses no prefilters, and the reference evaluator audits the first class too, unless the policy
     /// was compiled on another node.
-    fn save_tables(&self, block: &mut Block, is_rechecked: bool) -> Vec<Table> {
-        let mut tables = block.save_tables(self.model, self.graph, !is_rechecked);
+    fn save_tables(&self, block: &mut Block, sample_index: Option<usize>) -> Vec<Table> {
+        let mut tables = block.save_tables(self.model, self.graph, sample_index.is_none());
         let mut sets = vec![Ties::default(); tables.len()];
         Ties::apply_updates(&mut sets, &block.list_ties(self.model, self.graph));
         tables.iter_mut().zip(sets).for_each(|(table, ties)| table.ties = ties);
-        if is_rechecked
+        let rule_count = self.model.bound.translator.rule_count() + 1;
+        let sample_interval = rule_count.div_ceil(RECHECK_RULE_COUNT);
+        if sample_index.is_some_and(|index| index < MIN_RECHECK_SAMPLE_COUNT || index % sample_interval == 0)
             && self.model.compiled_policy().get_policy().is_some()
             && tables[0].findings.violations.is_empty()
         {
             let destination = self.classes.get_destinations(block.classes()[0])[0];
-            let router_count = (RECHECK_RULE_COUNT / (self.model.bound.translator.rule_count() + 1))
-                .clamp(1, MAX_RECHECK_ROUTER_COUNT);
+            let router_count = (RECHECK_RULE_COUNT / rule_count).clamp(1, MAX_RECHECK_ROUTER_COUNT);
             let stride = self.model.network().router_count().div_ceil(router_count);
             tables[0].findings.violations = recheck_table(self.model, destination, &tables[0], stride);
         }
