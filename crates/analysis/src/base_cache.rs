@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub(crate) const MAX_SHARE_BASE_COUNT: usize = 4;
 /// In each state of the network: those, all slices of the worker, the ones that it rechecks, and a part that it repeats.
 const MAX_BASE_COUNT: usize = MAX_SHARE_BASE_COUNT + 3;
-/// The result of a rollout's dry run, and that of its parent.
+/// In each state of the network: the result of a rollout's dry run, and that of its parent.
 const MAX_PROPOSAL_COUNT: usize = 2;
 /// The number of destinations by which the overlap of two bases is estimated.
 const SAMPLE_COUNT: usize = 256;
@@ -102,7 +102,9 @@ impl BaseCache {
         poll_cancellation();
         // Another inventory divides the destinations differently, so the next verdict could not use its base.
         if network.shares_state_with(changed_network) {
-            self.insert_base(Entry { slices: slices.clone(), base: base.clone(), has_events, is_proposal: false });
+            let is_proposal = nearest.is_some_and(|entry| entry.is_proposal && entry.has_policy(policy));
+            let entry = Entry { slices: slices.clone(), base: base.clone(), has_events, is_proposal };
+            if is_proposal { self.push_proposal(entry) } else { self.insert_base(entry) }
         }
         Ok(base)
     }
@@ -125,11 +127,34 @@ impl BaseCache {
         let same_slices =
             self.list_entries().into_iter().rfind(|entry| entry.slices == *slices && entry.has_events == has_events);
         let base = derive_base(same_slices.as_ref(), simulation);
-        let mut entries = self.lock_entries();
-        entries.push(Entry { slices: slices.clone(), base, has_events, is_proposal: true });
-        if let Some(index) = entries.iter().positions(|entry| entry.is_proposal).nth_back(MAX_PROPOSAL_COUNT) {
+        self.push_proposal(Entry { slices: slices.clone(), base, has_events, is_proposal: true });
+    }
+
+    fn push_proposal(&self, entry: Entry) {
+        let (mut entries, has_events) = (self.lock_entries(), entry.has_events);
+        entries.retain(|old| {
+            !(old.is_proposal && old.has_policy(entry.model().compiled_policy()) && entry.supersedes(old))
+        });
+        entries.push(entry);
+        let mut indexes = entries.iter().positions(|entry| entry.is_proposal && entry.has_events == has_events);
+        if let Some(index) = indexes.nth_back(MAX_PROPOSAL_COUNT) {
             entries.remove(index);
         }
+    }
+
+    /// Returns the routes that an earlier dry run has left for the policy of `model`, with other events or with none as it has.
+    pub(crate) fn find_proposal(&self, model: &Model, slices: &SliceSet) -> Option<Simulation> {
+        let has_events = model.network().has_events_in_force();
+        let is_match = |entry: &Entry| {
+            entry.is_proposal && entry.slices.includes(slices) && entry.has_policy(model.compiled_policy())
+        };
+        let entries = self.list_entries().into_iter().filter(is_match);
+        Some(entries.max_by_key(|entry| entry.has_events == has_events)?.base.simulation)
+    }
+
+    /// Whether a cached base shows that `policy` fits `network`.
+    pub(crate) fn has_model(&self, policy: &Arc<CompiledPolicy>, network: &Network) -> bool {
+        self.lock_entries().iter().any(|entry| is_model_of(entry.model(), policy, network))
     }
 
     /// Turns the proposals of `policy`, which is deployed, into bases.
@@ -167,11 +192,18 @@ impl BaseCache {
         })
     }
 
-    /// Returns the newest model of a cached base, if possible one on `network`.
-    pub(crate) fn find_model(&self, network: &Network) -> Option<Arc<Model>> {
+    /// Returns the newest model of a cached base, if possible one of `policy`, or else one on `network`.
+    pub(crate) fn find_model(&self, policy: &Arc<CompiledPolicy>, network: &Network) -> Option<Arc<Model>> {
+        let has_events = network.has_events_in_force();
         let get_rank = |entry: &Entry| {
             let own = entry.model().network();
-            (own.shares_attributes_with(network), own.shares_state_with(network), !entry.is_proposal)
+            (
+                entry.has_policy(policy) && own.shares_inventory_with(network),
+                own.shares_attributes_with(network),
+                own.shares_state_with(network),
+                entry.has_events == has_events,
+                !entry.is_proposal,
+            )
         };
         self.list_entries().into_iter().max_by_key(get_rank).map(|entry| entry.model().clone())
     }

@@ -29,11 +29,22 @@ pub(crate) fn derive_simulation(
     destinations: &[DestinationId],
     progress: &Progress,
 ) -> (Simulation, Totals) {
+    derive_simulation_beside(previous, None, model, destinations, progress)
+}
+
+/// As [`derive_simulation`]. See [`Simulation::apply_model_beside`] for `sibling`.
+pub(crate) fn derive_simulation_beside(
+    previous: Option<&Simulation>,
+    sibling: Option<&Simulation>,
+    model: Arc<Model>,
+    destinations: &[DestinationId],
+    progress: &Progress,
+) -> (Simulation, Totals) {
     let simulation = match previous {
         Some(previous) if is_simulation_of(previous, model.compiled_policy(), model.network(), destinations) => {
             return (previous.clone(), Totals { route_change_count: 0, ..previous.totals().clone() });
         }
-        Some(previous) => previous.apply_model(model, destinations, progress),
+        Some(previous) => previous.apply_model_beside(sibling, model, destinations, progress),
         None => Simulation::converge(model, destinations, progress),
     };
     let totals = simulation.totals().clone();

@@ -191,10 +191,13 @@ impl Executor {
             self.bases.accept_proposals(&base.policy);
         }
         let sweep = sweep.map(|query| self.sweep_change(dry_run, query, slices, &destinations)).transpose()?;
-        let (mut output, simulation) = dry_run.run_slices(slices, destinations, &self.bases)?;
+        let (mut output, simulation, without_events) = dry_run.run_slices(slices, destinations, &self.bases)?;
         match retention {
             Retention::Shared => {}
-            Retention::Proposal => self.bases.insert_proposal(slices, simulation),
+            Retention::Proposal => without_events
+                .into_iter()
+                .chain([simulation])
+                .for_each(|routes| self.bases.insert_proposal(slices, routes)),
             Retention::Exclusive => self.bases.retain_subsets(&dry_run.model, slices),
         }
         output.sweep = sweep.map(Box::new);
@@ -263,8 +266,8 @@ impl Executor {
     }
 
     fn load_model(&self, state: &NetworkState, sources: &Arc<Sources>) -> Result<Arc<Model>> {
-        let similar = self.bases.find_model(&state.network);
-        self.models().load_model(&self.load_policy(sources)?, &state.network, similar.as_ref())
+        let policy = self.load_policy(sources)?;
+        self.models().load_model(&policy, &state.network, self.bases.find_model(&policy, &state.network).as_ref())
     }
 
     fn load_policy(&self, sources: &Sources) -> Result<Arc<CompiledPolicy>> {

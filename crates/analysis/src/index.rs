@@ -5,12 +5,16 @@ use crate::assertions::Checks;
 use crate::forwarding::ArcIndex;
 use crate::traffic::DemandIndex;
 use metaroute_engine::Model;
-use metaroute_network::{Network, Rate, RouterId};
+use metaroute_network::{DestinationId, Network, Rate, RouterId};
 use metaroute_selector::{ColumnTypes, PrefixTree, REGION_COLUMN, RouterTable};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 /// The indexes that are in use. Each grows with the whole network, so all slices and versions of a process share it.
 static INDEXES: Mutex<Vec<Weak<NetworkIndex>>> = Mutex::new(Vec::new());
+
+/// An index is derived from another if at most this many destinations differ, or this fraction of all.
+const MIN_DERIVED_COUNT: usize = 100;
+const MAX_DERIVED_FRACTION: usize = 32;
 
 pub(crate) struct NetworkIndex {
     pub(crate) checks: Checks,
@@ -47,13 +51,23 @@ impl NetworkIndex {
         }
         // Failures and other assertions leave the prefixes and the demands as they are.
         let similar = indexes.iter().filter(|index| std::ptr::eq(index.network.prefixes(), network.prefixes()));
-        let tree = similar.clone().next().map(|index| index.checks.tree.clone());
-        let tree = tree.unwrap_or_else(|| Arc::new(PrefixTree::new(network.prefixes())));
+        let predecessor = find_predecessor(&indexes, network);
+        let added = predecessor.as_ref().map(|(index, _)| &network.prefixes()[index.network.destination_count()..]);
+        let tree = match (similar.clone().next(), &predecessor) {
+            (Some(index), _) => index.checks.tree.clone(),
+            (None, Some((index, _))) => Arc::new(index.checks.tree.append_prefixes(network.prefixes())),
+            (None, None) => Arc::new(PrefixTree::new(network.prefixes())),
+        };
         let has_same_demands = |index: &&Arc<Self>| {
             index.network.demands().map(std::ptr::from_ref) == network.demands().map(std::ptr::from_ref)
                 && index.network.has_same_topology(network)
         };
-        let demands = match similar.clone().find(has_same_demands) {
+        let keeps_demands = |index: &&Arc<Self>| {
+            index.demands.as_ref().zip(added).is_some_and(|(demands, added)| demands.is_independent_of(added))
+        };
+        let same_demands = similar.clone().find(has_same_demands);
+        let demands = match same_demands.or_else(|| predecessor.as_ref().map(|&(index, _)| index).filter(keeps_demands))
+        {
             Some(index) => index.demands.clone(),
             None => DemandIndex::new(network, network, &tree).map(Arc::new),
         };
@@ -61,15 +75,23 @@ impl NetworkIndex {
             index.assertions_hash == assertions.text_hash
                 && (index.network.shares_attributes_with(network) || index.network.shares_originations_with(network))
         };
-        let owners = similar.clone().find(has_same_owners).map(|index| index.checks.owners.clone());
+        let load_owners = |scope: &_| match similar.clone().find(has_same_owners) {
+            Some(index) => Some(index.checks.owners.clone()),
+            None => {
+                let (index, changed) = predecessor.as_ref()?;
+                index.checks.owners.derive((network, &tree), changed, scope).map(Arc::new)
+            }
+        };
         let index = Arc::new(Self {
-            checks: Checks::new(assertions, (&table, base.as_ref()), tree, owners),
+            checks: Checks::new(assertions, (&table, base.as_ref()), tree.clone(), load_owners),
             demands,
-            region_ids: list_region_ids(network),
+            region_ids: predecessor
+                .as_ref()
+                .map_or_else(|| list_region_ids(network), |(index, _)| index.region_ids.clone()),
             network: network.clone(),
             assertions_hash: assertions.text_hash,
             base: base.map(|base| (base.network.clone(), base.types)),
-            capacities: OnceLock::new(),
+            capacities: predecessor.as_ref().map(|(index, _)| index.capacities.clone()).unwrap_or_default(),
             arcs: OnceLock::new(),
         });
         INDEXES.lock().unwrap_or_else(PoisonError::into_inner).push(Arc::downgrade(&index));
@@ -85,6 +107,18 @@ impl NetworkIndex {
     pub(crate) fn load_arcs(&self) -> &ArcIndex {
         self.arcs.get_or_init(|| ArcIndex::new(&self.network))
     }
+}
+
+/// Returns the newest of `indexes` from whose network a few announcements and withdrawals have led to `network`, and their
+/// destinations.
+fn find_predecessor<'a>(
+    indexes: &'a [Arc<NetworkIndex>],
+    network: &Network,
+) -> Option<(&'a Arc<NetworkIndex>, Vec<DestinationId>)> {
+    let max_count = MIN_DERIVED_COUNT.max(network.destination_count() / MAX_DERIVED_FRACTION);
+    indexes.iter().rev().find_map(|index| {
+        Some((index, network.list_changed_destinations(&index.network).filter(|changed| changed.len() <= max_count)?))
+    })
 }
 
 fn list_indexes() -> Vec<Arc<NetworkIndex>> {

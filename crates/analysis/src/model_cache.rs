@@ -8,8 +8,8 @@ use metaroute_policy::ir::CompiledPolicy;
 use metaroute_policy::{Sources, compile, time_stage};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-/// The number of models that stay although nothing else holds them. The further tasks of a job need its model again.
-const RECENT_MODEL_COUNT: usize = 2;
+/// The number of models that stay although nothing else holds them. The further tasks of a job need its models again.
+const RECENT_MODEL_COUNT: usize = 3;
 
 /// Concurrent misses each compute their value, because a thread that waits inside a rayon call could block the first.
 #[derive(Default)]

@@ -25,6 +25,18 @@ impl Simulation {
     /// After events alone, the routes change as the protocol runs. Otherwise the change is a *rollout*, in which each
     /// route switches once to its final selection.
     pub fn apply_model(&self, model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
+        self.apply_model_beside(None, model, destinations, progress)
+    }
+
+    /// As [`Self::apply_model`]. `sibling` has the policy and the inventory of `model`, with other events. A rollout takes its
+    /// table for each class that those do not affect, instead of computing it again.
+    pub fn apply_model_beside(
+        &self,
+        sibling: Option<&Self>,
+        model: Arc<Model>,
+        destinations: &[DestinationId],
+        progress: &Progress,
+    ) -> Self {
         let old_model = self.model();
         let translation = Translation::new(old_model.network(), model.network());
         let has_same_policy = old_model.compiled_policy() == model.compiled_policy();
@@ -41,7 +53,9 @@ impl Simulation {
             self.tables.par_iter().map(|table| translation.translate_table(table, &graph.format)).collect();
         let find_old_table = |destination| Some(&old_tables[find_old_class(destination)?.index()]);
         let run = ParallelRun::new(&model, &graph, &classes, progress);
-        let mut results = vec![None; classes.len()];
+        let results =
+            sibling.filter(|_| is_rollout).and_then(|sibling| sibling.find_valid_tables(&model, &representatives));
+        let mut results = results.unwrap_or_else(|| vec![None; classes.len()]);
         if let Some(difference) = &difference {
             let budgets = BUDGET_DIVISORS.map(|divisor| Some(MIN_BUDGET.max(arc_count as u64 / divisor)));
             let tables = representatives.iter().map(|&destination| find_old_table(destination));
@@ -78,11 +92,27 @@ impl Simulation {
             .inherit_packet_tables(self, find_old_class)
     }
 
+    /// Returns the table of each of `destinations` that `model`, which differs only in events, leaves as it is.
+    fn find_valid_tables(&self, model: &Model, destinations: &[DestinationId]) -> Option<Vec<Option<ClassResult>>> {
+        let own = self.model();
+        (own.compiled_policy() == model.compiled_policy() && own.network().shares_inventory_with(model.network()))
+            .then_some(())?;
+        let translation = Translation::new(own.network(), model.network());
+        let difference = Difference::new(own, model, &translation, destinations)?;
+        let find_table = |(class, &destination): (ClassId, &DestinationId)| {
+            let table = &self.tables[self.get_class(translation.find_old_destination(destination)?)?.index()];
+            let is_changed =
+                !difference.get_changed_origins(class).is_empty() || difference.has_changed_arc(class, Some(table));
+            (!is_changed && table.findings.violations.is_empty()).then(|| (table.clone(), 0))
+        };
+        Some((0..).map(ClassId).zip(destinations).map(find_table).collect())
+    }
+
     /// Returns the graph of `model`. It keeps the schedule unless the registers or many routers differ.
     fn derive_graph(&self, model: &Model, translation: &Translation) -> Arc<Graph> {
         let old = self.model();
         if Arc::ptr_eq(&old.extensions, &model.extensions)
-            && old.network().shares_state_with(model.network())
+            && old.network().shares_links_with(model.network())
             && old.multipath().is_some() == model.multipath().is_some()
         {
             return self.graph.clone();
@@ -115,7 +145,7 @@ fn repair_classes<'a>(
         }
         if old.changed_slots.is_empty() && !difference.has_changed_arc(class, Some(&old.table)) {
             results[class.index()] = Some((old.table.clone(), 0));
-        } else {
+        } else if results[class.index()].is_none() {
             outdated[class.index()] = Some(old);
         }
     }

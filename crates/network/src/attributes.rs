@@ -107,6 +107,11 @@ impl Attributes {
         Some(self.get_text(profile, self.find_column(column)?)).filter(|text| !text.is_empty())
     }
 
+    /// Whether each profile of `other` has the same cells here.
+    pub(crate) fn starts_with(&self, other: &Self) -> bool {
+        self.cells.starts_with(&other.cells) && self.profiles.starts_with(&other.profiles)
+    }
+
     /// Returns the id in `other` of each cell.
     pub(crate) fn translate_cells(&self, other: &Self) -> Vec<Option<CellId>> {
         self.cells.translate_ids(&other.cells)

@@ -45,6 +45,11 @@ impl<T: Copy + Eq + Hash> Interner<T> {
         self.find_hashed(self.hasher.hash_one(slice), slice)
     }
 
+    /// Whether each id of `other` has the same slice here.
+    pub(crate) fn starts_with(&self, other: &Self) -> bool {
+        self.offsets.starts_with(&other.offsets) && self.items.starts_with(&other.items)
+    }
+
     /// Returns the id in `other` of each slice.
     pub(crate) fn translate_ids(&self, other: &Self) -> Vec<Option<u32>> {
         self.iter().map(|slice| other.find(slice)).collect()

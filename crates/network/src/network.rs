@@ -6,6 +6,7 @@ use crate::overlay::Overlay;
 use crate::routers::Routers;
 use crate::{ArcId, Demands, DestinationId, Event, LinkId, OriginSetId, RouterId};
 use ipnet::IpNet;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use std::{net::IpAddr, sync::Arc};
 
@@ -261,6 +262,24 @@ impl Network {
             || (self.has_same_topology(other)
                 && self.list_routers().all(|router| self.is_router_live(router) == other.is_router_live(router))
                 && self.list_forward_arcs().all(|arc| self.is_arc_up(arc) == other.is_arc_up(arc)))
+    }
+
+    /// As [`Self::shares_state_with`], but announcements and withdrawals may differ.
+    pub fn shares_links_with(&self, other: &Self) -> bool {
+        let Self { prefixes, origins, .. } = other.clone();
+        self.shares_inventory_with(other) && Self { prefixes, origins, ..self.clone() }.shares_state_with(other)
+    }
+
+    /// Lists the destinations whose originations may differ in `old`, or that it lacks, in ascending order. Returns `None` unless
+    /// this state has followed from `old` by announcements and withdrawals alone.
+    pub fn list_changed_destinations(&self, old: &Self) -> Option<Vec<DestinationId>> {
+        let old_count = old.destination_count();
+        let is_successor = self.shares_links_with(old)
+            && self.prefixes.hashes.starts_with(&old.prefixes.hashes)
+            && self.origins.sets.starts_with(&old.origins.sets)
+            && self.origins.attributes.starts_with(&old.origins.attributes);
+        let ids = self.origins.set_ids.iter().zip(&old.origins.set_ids).positions(|(id, old_id)| id != old_id);
+        is_successor.then(|| ids.chain(old_count..self.destination_count()).map(DestinationId::from_index).collect())
     }
 
     /// As [`Self::shares_state_with`], but failures and demands may differ.

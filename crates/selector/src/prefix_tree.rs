@@ -7,6 +7,7 @@ use metaroute_policy::PrefixRange;
 
 /// The nesting of distinct prefixes. `parents` and `has_packets` are in the order of the input, and a
 /// [`DestinationId`] is an index of the input.
+#[derive(Debug, PartialEq)]
 pub struct PrefixTree {
     pub sorted_prefixes: Vec<IpNet>,
     /// The index of each of `sorted_prefixes`.
@@ -37,6 +38,46 @@ impl PrefixTree {
             ancestors.push((index, host_mask));
         }
         Self { sorted_prefixes: order.iter().map(|&index| prefixes[index]).collect(), order, parents, has_packets }
+    }
+
+    /// Returns the tree of `prefixes`, which start with those of this one. Besides a copy, it visits only the further ones and
+    /// those within them.
+    pub fn append_prefixes(&self, prefixes: &[IpNet]) -> Self {
+        let added = (self.order.len()..prefixes.len()).sorted_by_key(|&index| &prefixes[index]).collect_vec();
+        let (mut sorted_prefixes, mut order) = (Vec::with_capacity(prefixes.len()), Vec::with_capacity(prefixes.len()));
+        let mut start = 0;
+        for index in added.iter().copied().map(Some).chain([None]) {
+            let find_end = |index: usize| self.sorted_prefixes.partition_point(|prefix| *prefix < prefixes[index]);
+            let range = start..index.map_or(self.order.len(), find_end);
+            start = range.end;
+            sorted_prefixes.extend_from_slice(&self.sorted_prefixes[range.clone()]);
+            order.extend_from_slice(&self.order[range]);
+            sorted_prefixes.extend(index.map(|index| prefixes[index]));
+            order.extend(index);
+        }
+        let parents = [&self.parents[..], &vec![None; added.len()]].concat();
+        let has_packets = [&self.has_packets[..], &vec![true; added.len()]].concat();
+        let mut tree = Self { sorted_prefixes, order, parents, has_packets };
+        let nested = added.iter().flat_map(|&index| tree.list_prefixes_within(prefixes[index])).collect_vec();
+        for (index, prefix) in nested {
+            let parent = prefix.supernet().and_then(|block| tree.find_longest_match(block));
+            tree.parents[index] = parent.map(DestinationId::from_index);
+        }
+        for index in added {
+            for index in tree.parents[index].map(DestinationId::index).into_iter().chain([index]) {
+                tree.has_packets[index] = tree.has_uncovered_address(prefixes[index]);
+            }
+        }
+        tree
+    }
+
+    /// Whether `block` has an address that no longer prefix contains.
+    fn has_uncovered_address(&self, block: IpNet) -> bool {
+        let is_uncovered = |half: IpNet| match self.list_prefixes_within(half).next() {
+            Some((_, prefix)) => prefix != half && self.has_uncovered_address(half),
+            None => true,
+        };
+        block.subnets(block.prefix_len() + 1).map_or(true, |mut halves| halves.any(is_uncovered))
     }
 
     /// Returns `index`, then the indexes of the prefixes that cover it, longest first.
@@ -107,6 +148,22 @@ pub fn find_prefixes_within(sorted_prefixes: &[IpNet], block: IpNet) -> &[IpNet]
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn appending_prefixes_gives_the_tree_of_all() {
+        let blocks = ["10.0.0.0/29", "::/126"].map(|text| text.parse::<IpNet>().unwrap());
+        let list_subnets = |block: IpNet| {
+            (block.prefix_len()..=block.max_prefix_len()).flat_map(move |length| block.subnets(length).unwrap())
+        };
+        let all = blocks.into_iter().flat_map(list_subnets).collect_vec();
+        for (step, count) in itertools::iproduct!([3, 5, 7, 9, 13, 21], 1..=all.len()) {
+            let prefixes = (0..count).map(|index| all[(index * step + count) % all.len()]).collect_vec();
+            for old_count in 0..count {
+                let actual = PrefixTree::new(&prefixes[..old_count]).append_prefixes(&prefixes);
+                assert_eq!(actual, PrefixTree::new(&prefixes), "old_count is {old_count}");
+            }
+        }
+    }
 
     #[test]
     fn prefix_has_packets_unless_longer_ones_contain_every_address() {

@@ -9,7 +9,7 @@ use super::selection::SelectionIndex;
 use super::transit::{Avoidance, RouterSet};
 use super::{Assertion, Assertions, Rule};
 use crate::failures::list_missing_groups;
-use crate::forwarding::Owners;
+use crate::forwarding::{CandidateScope, Owners};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::{DEMANDS_FILE, Network};
@@ -56,13 +56,13 @@ struct Binder<'a> {
 }
 
 impl Checks {
-    /// A router selector also matches the routers that it matches in `base`. `owners` may be those of the same
-    /// assertions on the same originations.
+    /// A router selector also matches the routers that it matches in `base`. `load_owners` returns the owners for a
+    /// scope, if it can do so cheaply.
     pub(crate) fn new(
         assertions: &Assertions,
         (table, base): (&RouterTable, Option<&RouterTable>),
         tree: Arc<PrefixTree>,
-        owners: Option<Arc<Owners>>,
+        load_owners: impl FnOnce(&CandidateScope) -> Option<Arc<Owners>>,
     ) -> Self {
         let mut binder = Binder::bind_assertions(assertions, table, base, tree);
         let index = binder.add_sum(DELAY_COLUMN);
@@ -83,7 +83,8 @@ impl Checks {
                 checks.fallback_checks.entry(id).or_default().grow_and_insert(index);
             }
         }
-        checks.owners = owners.unwrap_or_else(|| Arc::new(assertions.find_owners(table.network, &checks)));
+        let scope = assertions.find_candidate_scope(table.network, &checks);
+        checks.owners = load_owners(&scope).unwrap_or_else(|| Owners::new(table.network, &checks.tree, scope).into());
         checks
     }
 }
@@ -148,7 +149,7 @@ impl Assertions {
     }
 
     /// Only `avoid` asks where else the packets of a destination could end.
-    fn find_owners(&self, network: &Network, checks: &Checks) -> Owners {
+    fn find_candidate_scope(&self, network: &Network, checks: &Checks) -> CandidateScope {
         let avoidances = self.items.iter().filter(|assertion| matches!(assertion.rule, Rule::Avoid(_)));
         let selectors: Option<Vec<_>> = avoidances.map(|assertion| assertion.prefixes.as_ref()).collect();
         let prefixes = selectors.map(|selectors| {
@@ -157,10 +158,7 @@ impl Assertions {
                 selectors.iter().flat_map(|selector| selector.list_ranges(network)).collect(),
             )
         });
-        Owners::new(network, &checks.tree, |id| {
-            checks.fallback_checks.contains_key(&id)
-                || prefixes.as_ref().is_none_or(|list| list.contains(&network.get_prefix(id)))
-        })
+        CandidateScope(prefixes, checks.fallback_checks.keys().copied().sorted_unstable().collect())
     }
 
     /// Returns the index of the check that decides each assertion. An auxiliary check follows some of them.

@@ -88,6 +88,7 @@ impl Side {
         let side = Self::from_index(simulation, index, Some(self), extra_destinations, progress);
         if side.classes.network().has_same_topology(self.classes.network()) {
             side.inherit_summaries(self);
+            side.inherit_traffic(self);
         }
         side
     }

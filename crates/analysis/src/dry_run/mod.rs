@@ -7,7 +7,7 @@ mod validation;
 
 use crate::base_cache::BaseCache;
 use crate::comparison::compare_simulations;
-use crate::derivation::{derive_model, derive_simulation};
+use crate::derivation::{derive_model, derive_simulation, derive_simulation_beside};
 use crate::diff::CauseFinder;
 use crate::error::{AnalysisError, Result};
 use crate::gate::list_new_unknown_names;
@@ -60,7 +60,7 @@ impl DryRun<'_> {
         let destinations = network.list_destinations().collect();
         let bases = BaseCache::default();
         bases.models.insert_model(&self.model);
-        let (output, simulation) = self.run_slices(&Slice::WHOLE.into(), destinations, &bases)?;
+        let (output, simulation, _) = self.run_slices(&Slice::WHOLE.into(), destinations, &bases)?;
         Ok((self.finish_output(output)?, simulation))
     }
 
@@ -89,13 +89,14 @@ impl DryRun<'_> {
         Ok(run.output.finish(self.assertions, network))
     }
 
-    /// Runs on `destinations`, which are those of `slices`, and on their share of those that events add.
+    /// Runs on `destinations`, which are those of `slices`, and on their share of those that events add. Also returns the
+    /// final routes, and those without the events in force if there are any.
     pub(crate) fn run_slices(
         &self,
         slices: &SliceSet,
         destinations: Vec<DestinationId>,
         bases: &BaseCache,
-    ) -> Result<(DryRunOutput, Simulation)> {
+    ) -> Result<(DryRunOutput, Simulation, Option<Simulation>)> {
         let network = self.model.network();
         self.events
             .validate(network, &[self.model.declarations()], metaroute_prover::is_accepted)
@@ -106,19 +107,23 @@ impl DryRun<'_> {
 
         let (start, previous) = (Instant::now(), base.as_ref().map(|base| &base.simulation));
         let (simulation, totals) = time_stage("worker: converge the change", || {
-            derive_simulation(previous, self.model.clone(), &run.destinations, self.progress)
+            let sibling = bases.find_proposal(&self.model, slices);
+            derive_simulation_beside(previous, sibling.as_ref(), self.model.clone(), &run.destinations, self.progress)
         });
         run.record_phase(totals, self.version, start, network)?;
         time_stage("worker: compare", || run.compare_state(Some(0), base.as_ref(), &simulation, [0; 2]))?;
+        let mut without_events = None;
         if let Some(base) = &base {
-            let without_events = run.compare_without_events(base, &simulation, bases)?;
+            without_events =
+                time_stage("worker: compare without events", || run.compare_without_events(base, &simulation, bases))?;
             let with_events = [base.simulation.model().clone(), self.model.clone()];
-            run.output.unknown_names = list_new_unknown_names(&with_events, without_events.as_ref());
+            let models = without_events.as_ref().map(|pair| pair.each_ref().map(|side| side.model().clone()));
+            run.output.unknown_names = list_new_unknown_names(&with_events, models.as_ref());
         }
 
         let simulation = run.run_phases(base, simulation, bases)?;
         run.output.shift_clock(-run.start.elapsed().as_secs_f64());
-        Ok((run.output, simulation))
+        Ok((run.output, simulation, without_events.map(|[_, changed]| changed)))
     }
 
     /// Checks the assertions and sums the traffic on the routes of `base`, which has the model of this run.
@@ -175,20 +180,23 @@ impl<'a> SliceRun<'a> {
         Self { versions: Vec::new(), inputs, slices, destinations, start: Instant::now(), output }
     }
 
-    /// Compares the two inventories with no events, unless none is in force. Returns the base and changed models.
+    /// Compares the two inventories with no events, unless none is in force. Returns the base and the change.
     fn compare_without_events(
         &mut self,
         base: &Base,
         changed: &Simulation,
         bases: &BaseCache,
-    ) -> Result<Option<[Arc<Model>; 2]>> {
+    ) -> Result<Option<[Simulation; 2]>> {
         let (models, progress) = ([base.simulation.model(), changed.model()], self.inputs.progress);
         if !models.iter().any(|model| model.network().has_events_in_force()) {
             return Ok(None);
         }
         let network = models[1].network().without_events();
         // A base policy that does not fit the inventory alone is in the nearest state that it fits.
-        let base_network = models[0].network().retain_required_events(models[0].declarations());
+        let mut base_network = models[0].network().without_events();
+        if !bases.has_model(models[0].compiled_policy(), &base_network) {
+            base_network = models[0].network().retain_required_events(models[0].declarations());
+        }
         self.output.warnings.extend(base_network.list_events_in_force().first().map(|event| {
             format!(
                 "the base policy does not fit the inventory alone, so it keeps events such as `{event}` in every state"
@@ -198,14 +206,17 @@ impl<'a> SliceRun<'a> {
         let mut destinations = self.destinations.clone();
         destinations.retain(|destination| destination.index() < network.destination_count());
         let base = bases.load_base(&version, &network, &self.slices, &destinations, progress)?;
-        let model = derive_model(changed.model(), changed.model().compiled_policy(), &network);
+        let model = bases.models.load_model(changed.model().compiled_policy(), &network, Some(changed.model()));
         let Some(model) = self.record_error(None, "the policy does not fit", model)? else { return Ok(None) };
-        let (simulation, totals) = derive_simulation(Some(&base.simulation), model.clone(), &destinations, progress);
+        let proposal = bases.find_proposal(&model, &self.slices);
+        let sibling = proposal.as_ref().unwrap_or(changed);
+        let (simulation, totals) =
+            derive_simulation_beside(Some(&base.simulation), Some(sibling), model, &destinations, progress);
         self.compare_state(None, Some(&base), &simulation, [0; 2])?;
         if let Some(violation) = totals.violations.first() {
             self.output.errors.insert(None, format!("the audit found a violation: {}", violation.kind));
         }
-        Ok(Some([base.simulation.model().clone(), model]))
+        Ok(Some([base.simulation, simulation]))
     }
 
     /// Applies each phase of the events to the change and to the base. Returns the final routes of the change.
@@ -276,7 +287,7 @@ impl<'a> SliceRun<'a> {
         });
         let destinations = self.destinations.iter().copied().filter(|id| id.index() < network.destination_count());
         let run = DryRun { model, base, events: &EventScript::default(), on_phase: &|_| (), ..*self.inputs };
-        let (mut output, _) = run.run_slices(&self.slices, destinations.collect(), bases)?;
+        let (mut output, ..) = run.run_slices(&self.slices, destinations.collect(), bases)?;
         let mut comparison = output.states.remove(&Some(0)).expect("a run with a base compares phase 0").comparison;
         comparison.discard_diff_details();
         self.output.rollouts.push((phase, comparison));

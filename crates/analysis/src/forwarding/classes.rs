@@ -140,6 +140,17 @@ impl PacketClasses {
         own.eq(others)
     }
 
+    /// As [`Self::has_same_tables`], and the packets also have the same outcome wherever they end.
+    pub(crate) fn has_same_packets(&self, class: PacketClassId, other: &Self, other_class: PacketClassId) -> bool {
+        let [own, others] = [(self, class), (other, other_class)].map(|(classes, class)| {
+            classes.list_chain(Some(class)).map(|&PacketClass { ownership, .. }| {
+                let lists = [ownership.origins, ownership.owner].map(|list| classes.owners.get_origins(list));
+                (lists, ownership.is_default_route, ownership.is_assigned)
+            })
+        });
+        self.has_same_tables(class, other, other_class) && own.eq(others)
+    }
+
     /// Returns the forwarding of a destination of `class`, or else of a prefix whose longest match is in `class`.
     pub(crate) fn get_forwarding(&self, class: Option<PacketClassId>, is_destination: bool) -> Forwarding<'_> {
         let tables = self.list_chain(class).map(|&PacketClass { table_index, ownership, .. }| {

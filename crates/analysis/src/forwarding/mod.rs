@@ -19,6 +19,6 @@ pub(crate) use branches::Branches;
 pub(crate) use classes::{PacketClassId, PacketClasses};
 pub(crate) use forest::PathForest;
 pub(crate) use lanes::{ArcIndex, LaneMatch, LanePaths, LaneStep, RouterLanes};
-pub(crate) use owners::{CLASS_COLUMN, Origin, Owners, find_owner};
+pub(crate) use owners::{CLASS_COLUMN, CandidateScope, Origin, Owners, find_owner};
 pub(crate) use view::{Forwarding, Members, TableView};
 pub(crate) use zones::Zones;

@@ -5,11 +5,16 @@ use foldhash::fast::RandomState;
 use indexmap::IndexSet;
 use itertools::Itertools;
 use metaroute_network::{DestinationId, Network, Origination, RouterId, hash_text, parse_integer};
+use metaroute_policy::PrefixList;
 use metaroute_selector::PrefixTree;
+use std::{hash::Hash, sync::Arc};
 
 const ORIGIN_AS_COLUMN: &str = "origin_as";
 const ROUTER_AS_COLUMN: &str = "asn";
 pub(crate) const CLASS_COLUMN: &str = "class";
+/// Each derivation copies the values that earlier ones have added. So those are limited to this many, and this fraction of the rest.
+const MIN_ADDED_COUNT: usize = 2000;
+const MAX_ADDED_FRACTION: usize = 16;
 /// These identify no AS (RFC 7607, RFC 6793 and RFC 7300).
 const RESERVED_ASNS: [u32; 4] = [0, 23_456, 65_535, u32::MAX];
 
@@ -137,74 +142,139 @@ pub(crate) struct Ownership {
     pub(crate) is_assigned: bool,
 }
 
-#[derive(Default)]
+/// Distinct values with dense ids. A clone shares those that it had when it was last frozen.
+#[derive(Clone)]
+struct ValueSet<T> {
+    frozen: Arc<IndexSet<T, RandomState>>,
+    added: IndexSet<T, RandomState>,
+}
+
+impl<T> Default for ValueSet<T> {
+    fn default() -> Self {
+        Self { frozen: Arc::default(), added: IndexSet::default() }
+    }
+}
+
+impl<T: Hash + Eq> ValueSet<T> {
+    #[inline]
+    fn get_value(&self, id: u32) -> &T {
+        self.frozen.get_index(id as usize).unwrap_or_else(|| &self.added[id as usize - self.frozen.len()])
+    }
+
+    fn intern_value(&mut self, value: T) -> u32 {
+        self.frozen.get_index_of(&value).unwrap_or_else(|| self.frozen.len() + self.added.insert_full(value).0) as u32
+    }
+
+    /// It must have no frozen values.
+    fn freeze(self) -> Self {
+        Self { frozen: Arc::new(self.added), added: IndexSet::default() }
+    }
+}
+
+#[derive(Clone, Default)]
 pub(crate) struct Owners {
-    lists: IndexSet<Box<[Origin]>, RandomState>,
-    ownerships: IndexSet<Ownership, RandomState>,
+    lists: ValueSet<Box<[Origin]>>,
+    ownerships: ValueSet<Ownership>,
     /// By destination: an index into `ownerships`.
     ownership_ids: Vec<u32>,
     /// The destinations from this id on were added by events.
     inventory_count: usize,
+    /// Those for which `candidates` includes the covering destinations, because that splits packet classes.
+    candidate_scope: CandidateScope,
 }
 
+/// The prefixes in a list, or all if it is `None`, and some further destinations in ascending order.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct CandidateScope(pub(crate) Option<PrefixList>, pub(crate) Vec<DestinationId>);
+
 impl Owners {
-    /// `candidates` includes covering destinations only where `needs_candidates`, because that splits packet classes.
-    pub(crate) fn new(network: &Network, tree: &PrefixTree, needs_candidates: impl Fn(DestinationId) -> bool) -> Self {
-        let (inventory, mut lists) = (network.without_events(), IndexSet::<Box<[Origin]>, _>::default());
-        let inventory_count = inventory.destination_count();
+    pub(crate) fn new(network: &Network, tree: &PrefixTree, candidate_scope: CandidateScope) -> Self {
+        let inventory_count = network.without_events().destination_count();
+        let mut owners = Self { inventory_count, candidate_scope, ..Self::default() };
+        owners.update_destinations(network, tree, network.list_destinations());
+        Self { lists: owners.lists.freeze(), ownerships: owners.ownerships.freeze(), ..owners }
+    }
+
+    /// Returns the owners after announcements and withdrawals for `changed`, unless new ones are needed or cheaper.
+    pub(crate) fn derive(
+        &self,
+        (network, tree): (&Network, &PrefixTree),
+        changed: &[DestinationId],
+        candidate_scope: &CandidateScope,
+    ) -> Option<Self> {
+        let is_compact =
+            self.ownerships.added.len() <= MIN_ADDED_COUNT + self.ownerships.frozen.len() / MAX_ADDED_FRACTION;
+        let mut owners = (is_compact && self.candidate_scope == *candidate_scope).then(|| self.clone())?;
+        let nested = changed.iter().flat_map(|&id| tree.list_prefixes_within(network.get_prefix(id)));
+        let nested = nested.map(|(index, _)| DestinationId::from_index(index)).sorted_unstable().dedup().collect_vec();
+        owners.update_destinations(network, tree, nested.into_iter());
+        Some(owners)
+    }
+
+    fn update_destinations(
+        &mut self,
+        network: &Network,
+        tree: &PrefixTree,
+        destinations: impl Iterator<Item = DestinationId> + Clone,
+    ) {
+        let (Self { lists, ownerships, ownership_ids, inventory_count, candidate_scope }, inventory) =
+            (self, network.without_events());
         // Events only append origin sets and profiles, so the inventory's ids are valid in `network`.
         let (mut list_ids, mut profiles) = (vec![None; network.origin_set_count()], foldhash::HashMap::default());
-        let router_asns = network.list_routers().map(|id| read_router_asn(network, id)).collect_vec();
+        let mut router_asns = vec![None; network.router_count()];
         let mut intern_origins = |source: &Network, destination| {
             *list_ids[source.get_origin_set(destination) as usize].get_or_insert_with(|| {
                 let origins = source.get_originations(destination).iter().map(|&entry| {
                     let origin = profiles.entry(entry.profile).or_insert_with(|| Origin::read_profile(network, entry));
-                    origin.move_to_router(entry.router, router_asns[entry.router.index()])
+                    let asn =
+                        router_asns[entry.router.index()].get_or_insert_with(|| read_router_asn(network, entry.router));
+                    origin.move_to_router(entry.router, *asn)
                 });
-                lists.insert_full(origins.collect()).0 as OriginListId
+                lists.intern_value(origins.collect())
             })
         };
         let is_default_route = |destination| network.get_prefix(destination).prefix_len() == 0;
-        let mut ownerships = IndexSet::<Ownership, RandomState>::default();
         let mut intern_ownership = |destination| {
             let origins = intern_origins(network, destination);
             let found = find_owner([&inventory, network], tree.list_matches(destination));
             let owner = found.map_or(origins, |(source, id)| intern_origins(source, id));
             let is_assigned = found.is_some_and(|(source, _)| std::ptr::eq(source, &inventory));
             let is_default_route = is_default_route(destination);
-            ownerships.insert_full(Ownership { origins, owner, candidates: origins, is_default_route, is_assigned }).0
-                as u32
+            ownerships.intern_value(Ownership { origins, owner, candidates: origins, is_default_route, is_assigned })
         };
         // By origin set: the ownership of a destination that no event has touched, which is its own assignment.
         let mut plain_ids = vec![None; network.origin_set_count()];
-        let find_ownership_id = |id| {
+        ownership_ids.resize(network.destination_count(), 0);
+        for id in destinations.clone() {
             let origin_set = network.get_origin_set(id);
-            match id.index() < inventory_count && inventory.get_origin_set(id) == origin_set && !is_default_route(id) {
+            let is_plain = id.index() < *inventory_count && inventory.get_origin_set(id) == origin_set;
+            ownership_ids[id.index()] = match is_plain && !is_default_route(id) {
                 true => *plain_ids[origin_set as usize].get_or_insert_with(|| intern_ownership(id)),
                 false => intern_ownership(id),
-            }
-        };
-        let mut ownership_ids = network.list_destinations().map(find_ownership_id).collect_vec();
-        let nested = network.list_destinations().filter(|&id| tree.parents[id.index()].is_some());
-        for destination in nested.filter(|&id| needs_candidates(id)) {
-            let get_ownership = |id: DestinationId| ownerships[ownership_ids[id.index()] as usize];
-            let origins = tree.list_matches(destination).flat_map(|id| &lists[get_ownership(id).origins as usize]);
-            let origins = origins.copied().sorted_unstable().dedup().collect();
-            let ownership =
-                Ownership { candidates: lists.insert_full(origins).0 as OriginListId, ..get_ownership(destination) };
-            ownership_ids[destination.index()] = ownerships.insert_full(ownership).0 as u32;
+            };
         }
-        Self { lists, ownerships, ownership_ids, inventory_count }
+        let CandidateScope(prefixes, further) = &*candidate_scope;
+        let needs_candidates = |id: &DestinationId| {
+            further.binary_search(id).is_ok()
+                || prefixes.as_ref().is_none_or(|list| list.contains(&network.get_prefix(*id)))
+        };
+        for destination in destinations.filter(|&id| tree.parents[id.index()].is_some()).filter(needs_candidates) {
+            let get_ownership = |id: DestinationId| *ownerships.get_value(ownership_ids[id.index()]);
+            let origins = tree.list_matches(destination).flat_map(|id| lists.get_value(get_ownership(id).origins));
+            let origins = origins.copied().sorted_unstable().dedup().collect();
+            let ownership = Ownership { candidates: lists.intern_value(origins), ..get_ownership(destination) };
+            ownership_ids[destination.index()] = ownerships.intern_value(ownership);
+        }
     }
 
     #[inline]
     pub(crate) fn get_ownership(&self, destination: DestinationId) -> Ownership {
-        self.ownerships[self.ownership_ids[destination.index()] as usize]
+        *self.ownerships.get_value(self.ownership_ids[destination.index()])
     }
 
     #[inline]
     pub(crate) fn get_origins(&self, list: OriginListId) -> &[Origin] {
-        &self.lists[list as usize]
+        self.lists.get_value(list)
     }
 
     /// Returns whether an event added `destination` within addresses that the inventory assigns.

@@ -8,6 +8,8 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::OnceLock};
 
 /// The fraction that stands for all addresses of a target.
 const WHOLE: u64 = 1 << 63;
+/// Checking more prefixes against all targets takes longer than a new index.
+const MAX_CHECKED_PREFIX_COUNT: usize = 64;
 
 pub(crate) const LARGEST_DEMAND_COUNT: usize = 256;
 
@@ -63,7 +65,7 @@ impl DemandIndex {
         let names = source.list_routers().map(|router| source.get_router_name(router));
         let rows = (0..demands.targets().len()).flat_map(|index| demands.get_demands(index));
         Some(Self {
-            source: source.clone(),
+            source: source.without_events(),
             router_ids: names.map(|name| network.find_router(name)).collect(),
             offsets,
             shares: shares.iter().map(|&(_, share)| share).collect(),
@@ -82,11 +84,19 @@ impl DemandIndex {
         })
     }
 
+    /// Whether it is also the index after `prefixes` are added. They then have no demands.
+    pub(crate) fn is_independent_of(&self, prefixes: &[IpNet]) -> bool {
+        let targets = self.source.demands().map_or(&[][..], |demands| demands.targets());
+        let overlaps = |prefix: &IpNet| targets.iter().any(|target| target.contains(prefix) || prefix.contains(target));
+        prefixes.len() <= MAX_CHECKED_PREFIX_COUNT && !prefixes.iter().any(overlaps)
+    }
+
     /// Returns the demands for the packets of the prefix at `index`, each with the index of its target.
     #[inline]
     pub(crate) fn list_demands(&self, index: usize) -> impl Iterator<Item = (u32, Demand)> {
         let demands = self.source.demands().expect("the source has demands");
-        self.shares[self.offsets[index] as usize..self.offsets[index + 1] as usize].iter().flat_map(move |share| {
+        let range = self.offsets.get(index..index + 2).map_or(0..0, |bounds| bounds[0] as usize..bounds[1] as usize);
+        self.shares[range].iter().flat_map(move |share| {
             demands.get_demands(share.target_index as usize).iter().filter_map(move |demand| {
                 let router = self.router_ids[demand.router.index()]?;
                 Some((share.target_index, Demand { router, rate: share.divide_rate(demand.rate) }))

@@ -2,8 +2,11 @@
 
 use crate::support::normalize_dry_run;
 use metaroute_analysis::*;
-use metaroute_testing::{VersionChain, for_each_seed};
+use metaroute_network::{Event, GeneratorOptions, generate_network};
+use metaroute_policy::Sources;
+use metaroute_testing::{RouteFeed, VersionChain, create_rng, for_each_seed};
 use rand::Rng;
+use std::sync::Arc;
 
 const ASSERTIONS: [&str; 9] = [
     "reachable",
@@ -53,6 +56,58 @@ fn each_verdict_of_a_random_chain_equals_that_of_a_new_executor() {
                 normalize_dry_run(merged.finish_against(&job, &state.network, base_network).unwrap())
             });
             assert_eq!(actual, expected, "{lines:?}");
+        }
+    });
+}
+
+#[test]
+fn each_verdict_beside_a_feed_equals_that_on_a_network_that_shares_nothing() {
+    for_each_seed(3, |seed| {
+        let options =
+            GeneratorOptions { router_count: 40, region_count: 4, destination_count: 60, demand_count: 150, seed };
+        let (files, rng) = (generate_network(options).unwrap().files, &mut create_rng(seed));
+        let (mut network, executor) = (files.parse().unwrap(), Executor::new());
+        let [first, second] = [0, 9].map(|index| network.prefixes()[index]);
+        let lines =
+            format!("reachable\nmax hops 4\navoid region=r01 to {first}\nunreachable to {second}\nmax utilization 1%");
+        let assertions = Assertions::parse("intent.txt", &lines).unwrap();
+        let policies = [
+            "add 1",
+            "if router.region == \"r01\" then add 4 else add 1",
+            "if router.region == \"r02\" then prohibit else add 1",
+        ];
+        let policies = policies.map(|action| {
+            let text = format!(
+                "attribute router.region: symbol(64)\npolicy cost = distance(max = 999) {{ originate 0  extend {action} }}"
+            );
+            Arc::new(Sources::from_text("cost.mr", text))
+        });
+        let mut feed = RouteFeed::new(&network, seed);
+        for epoch in 0..25 {
+            for mut event in feed.by_ref().take(rng.random_range(0..6)) {
+                let other = network.prefixes()[rng.random_range(0..network.destination_count())];
+                if let (Event::Announce { prefix, .. }, true) = (&mut event, rng.random_bool(0.4)) {
+                    let half = other
+                        .subnets(other.prefix_len() + 1)
+                        .ok()
+                        .and_then(|mut halves| halves.nth(rng.random_range(0..2)));
+                    *prefix = half.filter(|_| rng.random_bool(0.7)).or(other.supernet()).unwrap_or(other);
+                }
+                network.apply(&event).unwrap();
+            }
+            let mut copy = files.parse().unwrap();
+            network.list_events_in_force().iter().for_each(|event| copy.apply(event).unwrap());
+            let (base, assertions, (events, overrides)) =
+                (Some(policies[0].clone()), assertions.clone(), Default::default());
+            let task = Task::DryRun { version: 2, sweep: None, base, events, assertions, overrides };
+            let job = Job { policy: policies[rng.random_range(1..3)].clone(), task };
+            let [actual, expected] = [(&executor, &network), (&Executor::new(), &copy)].map(|(executor, network)| {
+                let state = NetworkState { epoch, network: network.clone() };
+                let work = (&Slice::WHOLE.into(), Retention::Proposal);
+                let output = executor.run_slices(&state, network, &job, work, &Progress::default()).unwrap();
+                normalize_dry_run(output.finish(&job, network).unwrap())
+            });
+            assert_eq!(actual, expected, "epoch is {epoch}");
         }
     });
 }

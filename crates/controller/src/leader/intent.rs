@@ -116,7 +116,7 @@ impl Intent {
             event_summary: Arc::default(),
             version: state.get_committed_version(),
             policy: current.map(|current| current.policy.clone()).unwrap_or_default(),
-            epoch: state.epoch,
+            epoch: current.map_or(state.epoch, |current| current.epoch),
             assertions: state.assertions.clone(),
             placement: Placement::default(),
             worker_count: state.workers.len(),
@@ -135,6 +135,11 @@ impl Intent {
         let (placement, workers) = (current.map(|current| &current.placement), state.workers.keys().copied());
         let shards = state.fleet.list_candidate_shards(placement, workers, state.workers.len());
         compute_placement(&self.network, (&shards, &state.fleet), |id| !stopped_shards.contains(&id), current)
+    }
+
+    pub(super) fn differs_only_in_events(&self, other: &Self) -> bool {
+        let get_basis = |of: &Self| (of.version, of.reference.inventory, of.worker_count);
+        get_basis(self) == get_basis(other) && self.assertions == other.assertions && self.placement == other.placement
     }
 
     /// Returns true if a verdict on this intent holds in `state`.

@@ -45,6 +45,7 @@ pub use reads::RunningState;
 pub use rollouts::{ResolveTask, Resolved};
 pub use scheduler::{MergeTask, MergedOutput};
 use serde::de::DeserializeOwned;
+pub(crate) use submission::MAX_ROLLOUT_COUNT;
 pub use submission::Submission;
 
 use self::scheduler::{Owner, Scheduler};

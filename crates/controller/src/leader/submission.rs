@@ -18,7 +18,7 @@ use crate::state::{
 };
 
 /// The most rollouts in progress.
-const MAX_ROLLOUT_COUNT: usize = 64;
+pub(crate) const MAX_ROLLOUT_COUNT: usize = 64;
 
 /// A rollout request whose expensive parts are done. [`Submission::prepare`] creates it.
 #[derive(Clone, Debug)]

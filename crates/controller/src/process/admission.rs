@@ -1,4 +1,4 @@
-//! Limits the verdicts in progress, so that arrivals beyond the cluster's capacity cost it almost nothing.
+//! Limits the verdicts, or the rollouts, in progress, so that arrivals beyond the cluster's capacity cost it almost nothing.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -20,6 +20,7 @@ const MIN_REFUSED_POSITION: usize = 32;
 const MIN_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLE_COUNT: usize = 64;
 
+/// A rollout counts as a verdict here.
 pub(super) struct Admission {
     running: Semaphore,
     state: Mutex<State>,
@@ -46,11 +47,15 @@ struct Ticket<'a> {
 
 impl Default for Admission {
     fn default() -> Self {
-        Self { running: Semaphore::new(MAX_RUNNING_COUNT), state: Mutex::default() }
+        Self::new(MAX_RUNNING_COUNT)
     }
 }
 
 impl Admission {
+    pub(super) fn new(max_running_count: usize) -> Self {
+        Self { running: Semaphore::new(max_running_count), state: Mutex::default() }
+    }
+
     /// Runs `verdict` in its turn. Fails at once if the verdicts before it are expected to take over half of `timeout`.
     pub(super) async fn run_verdict<T>(
         &self,

@@ -55,6 +55,7 @@ struct Controller {
     change_index: Arc<ChangeIndex>,
     networks: Arc<NetworkCache>,
     admission: admission::Admission,
+    rollout_admission: admission::Admission,
     workers: workers::WorkerLinks,
     /// Whether this process has applied every entry that preceded its start.
     has_caught_up: AtomicBool,
@@ -124,6 +125,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         change_index: Default::default(),
         networks: Default::default(),
         admission: Default::default(),
+        rollout_admission: admission::Admission::new(crate::leader::MAX_ROLLOUT_COUNT),
         workers: Default::default(),
         has_caught_up: Default::default(),
         driver: Default::default(),

@@ -77,6 +77,17 @@ impl Service {
         Ok(request.map(|request| state.describe_request(request)))
     }
 
+    /// The timeout of `request` counts from `start`.
+    async fn submit_rollout(&self, caller: &Caller, mut request: RolloutRequest, start: Instant) -> ApiResult<Verdict> {
+        let (author, authorization) = self.authorize_rollout(caller, &mut request).await?;
+        let committed = self.0.get_state().get_committed_policy();
+        let mut submission = run_computation(|| Submission::prepare(author, request, committed)).await?;
+        (submission.is_admin, submission.authorization) = (caller.is_admin, authorization);
+        submission.request.timeout = submission.request.timeout.subtract(start.elapsed());
+        let write = Write::RollOut(submission.into());
+        expect_variant!(Response::Verdict, self.write_state(caller, write).await?)
+    }
+
     /// Completes a rollout that names a change request or an emergency, and returns its author. A retry gets the outcome of
     /// the first attempt, and needs neither.
     async fn authorize_rollout(
@@ -200,15 +211,13 @@ impl ControlPlane for Service {
         Deadline::start(Some(timeout)).limit_job(verdict).await
     }
 
-    async fn roll_out(&self, caller: Caller, mut request: RolloutRequest) -> ApiResult<Verdict> {
-        let start = Instant::now();
-        let (author, authorization) = self.authorize_rollout(&caller, &mut request).await?;
-        let committed = self.0.get_state().get_committed_policy();
-        let mut submission = run_computation(|| Submission::prepare(author, request, committed)).await?;
-        (submission.is_admin, submission.authorization) = (caller.is_admin, authorization);
-        submission.request.timeout = submission.request.timeout.subtract(start.elapsed());
-        let write = Write::RollOut(submission.into());
-        expect_variant!(Response::Verdict, self.write_state(&caller, write).await?)
+    async fn roll_out(&self, caller: Caller, request: RolloutRequest) -> ApiResult<Verdict> {
+        let (start, timeout) = (Instant::now(), request.timeout.to_duration());
+        // A retry must learn the outcome of its first attempt.
+        if self.is_recorded(&format_rollout_key(&request.request_id))? {
+            return self.submit_rollout(&caller, request, start).await;
+        }
+        self.0.rollout_admission.run_verdict(&caller.name, timeout, self.submit_rollout(&caller, request, start)).await
     }
 
     async fn get_verdict(&self, VerdictQuery { request_id }: VerdictQuery) -> ApiResult<Verdict> {

@@ -43,7 +43,7 @@ fn lanes_and_forest_find_equal_violations() {
             &Assertions::parse("intent.txt", ASSERTIONS).unwrap(),
             (&(&network).into(), None),
             metaroute_selector::PrefixTree::new(network.prefixes()).into(),
-            None,
+            |_| None,
         );
         let (model, destinations) =
             (Model::new(policy.clone(), network.clone()).unwrap(), network.list_destinations().collect_vec());

@@ -41,6 +41,8 @@ fn get_basis(state: &State) -> Basis {
 pub(super) struct Attempt {
     pub(super) start_time: Duration,
     pub(super) deadline: Duration,
+    /// The epoch at `start_time`. Every event that was confirmed before the submission is in it.
+    min_epoch: u64,
     /// When the rollout first was in the verified start of the chain.
     pub(super) verification_time: Option<Duration>,
     /// Set when the merge starts.
@@ -71,8 +73,8 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub(super) fn new(start_time: Duration, deadline: Duration) -> Self {
-        Self { start_time, deadline, ..Self::default() }
+    pub(super) fn new(start_time: Duration, deadline: Duration, min_epoch: u64) -> Self {
+        Self { start_time, deadline, min_epoch, ..Self::default() }
     }
 
     pub(super) fn is_resolving(&self) -> bool {
@@ -97,8 +99,12 @@ impl Attempt {
     ) {
         actions.push(Action::CancelDryRun { request_id: rollout.request_id.clone() });
         let (is_repeated, batch_wait_message) = (self.plan.is_some(), self.batch_wait_message.take());
-        *self =
-            Self { parent: Some(parent), is_repeated, batch_wait_message, ..Self::new(self.start_time, self.deadline) };
+        *self = Self {
+            parent: Some(parent),
+            is_repeated,
+            batch_wait_message,
+            ..Self::new(self.start_time, self.deadline, self.min_epoch)
+        };
         actions.extend(self.create_task(context, rollout, None));
     }
 
@@ -159,14 +165,25 @@ impl Attempt {
         Some([self.plan_refusal(rollout, context.state.get_active(), reason), record])
     }
 
-    /// Starts the dry run of a merge that has passed, unless it has a current one.
-    pub(super) fn update_dry_run(&mut self, context: &Context, rollout: &Rollout, actions: &mut Vec<Action>) {
+    /// Starts the dry run of a merge that has passed, unless it has a current one. If possible it has the events of `earlier`, the
+    /// intent of the dry run before it in the chain, because workers then have the routes of its base.
+    pub(super) fn update_dry_run(
+        &mut self,
+        context: &Context,
+        rollout: &Rollout,
+        earlier: Option<&Arc<Intent>>,
+        actions: &mut Vec<Action>,
+    ) {
         let is_proved = self.resolution.as_ref().is_some_and(|resolved| resolved.verdict.state == VerdictState::Passed);
         if !is_proved || self.has_current_dry_run(context.state) || (self.plan.is_none() && self.verdict.is_some()) {
             return;
         }
         let parent = self.parent.clone().unwrap_or(Parent::Version(0));
-        let plan = self.start_dry_run(context, rollout, &parent, actions);
+        let is_usable = |intent: &&Arc<Intent>| {
+            intent.epoch >= self.min_epoch && context.intent.is_some_and(|newest| intent.differs_only_in_events(newest))
+        };
+        let intent = earlier.filter(is_usable).or(context.intent);
+        let plan = self.start_dry_run(&Context { intent, ..*context }, rollout, &parent, actions);
         self.is_repeated |= self.plan.is_some();
         (self.verdict, self.proposal, self.confirmation) = (plan.as_ref().err().cloned().map(Err), None, None);
         (self.plan, self.basis) = (plan.ok(), get_basis(context.state));

@@ -85,6 +85,7 @@ impl RolloutQueue {
         let mut tip = Some(Parent::Version(newest));
         let (mut chain_length, mut is_growing) = (0, false);
         let (mut resolving_count, mut planned, mut is_merging) = (0, Vec::new(), false);
+        let mut chain_intent = None;
         for rollout in context.state.rollouts.iter().filter(|rollout| rollout.record.is_none()) {
             let attempt = self.get_attempt_mut(rollout);
             if let Some(changes) = attempt.plan_bad_input(context, rollout) {
@@ -127,7 +128,7 @@ impl RolloutQueue {
             if (parent.is_some() && !is_behind_proof)
                 || (attempt.plan.is_none() && attempt.parent == Some(Parent::Version(newest)))
             {
-                attempt.update_dry_run(context, rollout, actions);
+                attempt.update_dry_run(context, rollout, chain_intent.as_ref(), actions);
             }
             actions.extend(attempt.start_proof(context, rollout));
             resolving_count += usize::from(attempt.is_resolving());
@@ -155,6 +156,7 @@ impl RolloutQueue {
                 }
             }
             tip = attempt.policy.clone().filter(|_| is_in_chain && attempt.can_be_parent).map(Parent::Queued);
+            chain_intent = attempt.plan.as_ref().filter(|_| tip.is_some()).map(|plan| plan.intent.clone());
             chain_length += 1;
         }
         (Chain { verified, is_growing, planned, is_merging }, refusals)

@@ -84,7 +84,7 @@ impl RolloutQueue {
             let age = context.options.environment.get_rollout_age(rollout);
             let deadline = (context.now + rollout.timeout).saturating_sub(age);
             let entry = self.attempts.entry(rollout.request_id.clone());
-            let attempt = entry.or_insert_with(|| Attempt::new(context.now, deadline));
+            let attempt = entry.or_insert_with(|| Attempt::new(context.now, deadline, context.state.epoch));
             // A pause between the measurements of `now` and `age` makes `deadline` too early, so no step keeps the previous one.
             attempt.deadline = deadline.clamp(attempt.start_time, attempt.start_time + rollout.timeout);
         }

@@ -101,7 +101,7 @@ fn panic_in_the_plan_of_a_dry_run_fails_only_its_rollout() {
         // The plan requires a worker and a merged policy, and panics without them.
         let mut attempt = Attempt::default();
         attempt.resolution = Some(resolution.into());
-        attempt.update_dry_run(context, &context.state.rollouts[0], &mut Vec::new());
+        attempt.update_dry_run(context, &context.state.rollouts[0], None, &mut Vec::new());
         assert!(attempt.get_failure().unwrap().contains("a bug in metaroute"));
     });
 }
