@@ -22,7 +22,7 @@ use metaroute_policy::Sources;
 use metaroute_protocol::{Authorization, Base, Blob, Right, Verdict};
 pub(crate) use part::Part;
 use proof::UncheckedMerge;
-pub(crate) use proof::{MergedEdit, Resolution};
+pub(crate) use proof::{MergedEdit, Resolution, VersionRecords};
 use rebase::Rebased;
 pub(crate) use refusal::Refusal;
 

@@ -51,21 +51,25 @@ type CompiledInputs = Result<Option<MergeChecker>, CheckError>;
 #[derive(Debug)]
 #[cfg_attr(test, derive(Default))]
 pub(crate) struct Resolution {
-    pub(crate) source_hash: String,
     /// `None` keeps the newest.
     pub(crate) inventory: Option<Blob>,
     /// `passed` if the dry run may start.
     pub(crate) verdict: Verdict,
     /// Whether the submitted policy does not compile.
     pub(crate) is_bad_input: bool,
-    /// What a commit must archive besides the record of the version.
-    records: BTreeMap<String, Bytes>,
-    edit: EditRecord,
     /// The causes in the report of the dry run need the compiled policy again.
     _pin: CompilationPin,
 }
 
-impl Resolution {
+/// What the commit of a rollout archives besides the record of the version.
+#[derive(Debug)]
+pub(crate) struct VersionRecords {
+    pub(crate) source_hash: String,
+    records: BTreeMap<String, Bytes>,
+    edit: EditRecord,
+}
+
+impl VersionRecords {
     /// Lists the archive records for a commit as `version`, which runs on `inventory`.
     pub(crate) fn list_records(
         &self,
@@ -127,34 +131,51 @@ impl MergedEdit {
         refusal.map(|refusal| Self { refusal: Some(refusal), ..self }.prove_policy(history)).transpose()
     }
 
-    /// As [`Self::prove_policy`] for a rollout.
+    /// As [`Self::prove_before_merge_check`] for a rollout. One that has passed needs [`Self::complete_rollout`].
     pub(crate) fn prove_rollout(&self, history: HistoryReader) -> ApiResult<Resolution> {
         let pin = CompilationPin::new(self.policy.load_value()?);
-        let (verdict, is_bad_input) = match self.prove_policy(history) {
+        let resolution = self.create_resolution(self.prove_before_merge_check(history), pin)?;
+        if resolution.verdict.state == VerdictState::Passed {
+            // The leader's thread plans the dry run, which needs both.
+            let deployed = history.state.get_active().and_then(|active| history.state.blobs.get(active.sources));
+            deployed.iter().chain([self.policy.load_blob()]).for_each(|policy| drop(policy.compile_policy()));
+        }
+        Ok(resolution)
+    }
+
+    fn create_resolution(&self, verdict: ApiResult<Verdict>, pin: CompilationPin) -> ApiResult<Resolution> {
+        let (verdict, is_bad_input) = match verdict {
             Err(error) if error.kind == ErrorKind::BadInput => {
                 (Verdict { reason: Some(error.message), ..self.summary.clone() }, true)
             }
             result => (result?, false),
         };
-        let (mut records, mut source_hash) = (BTreeMap::new(), String::new());
-        if verdict.state == VerdictState::Passed {
-            source_hash = self.policy.load_value()?.compute_hash();
-            // The leader's thread plans the dry run, which needs both.
-            let deployed = history.state.get_active().and_then(|active| history.state.blobs.get(active.sources));
-            deployed.iter().chain([self.policy.load_blob()]).for_each(|policy| drop(policy.compile_policy()));
-            let checked_out = [
-                self.record.policy.checkout.as_ref().and(self.edit.policy.as_ref()).map(Content::load_blob),
-                self.record.inventory.checkout.as_ref().and(self.edit.inventory.as_ref()).map(Content::load_blob),
-            ];
-            let blobs = [Some(self.policy.load_blob()), self.inventory.as_ref()].into_iter().chain(checked_out);
-            history.add_contents(blobs.flatten(), &mut records)?;
-            // Database formats 1 and 2 have no such record.
-            if let Some(active) = history.state.get_active() {
-                records.insert(format_inventory_key(active.version), encode_json(&active.network.inventory));
-            }
+        Ok(Resolution { inventory: self.inventory.clone(), verdict, is_bad_input, _pin: pin })
+    }
+
+    /// Checks the merge of a proved rollout, which the dry run need not wait for. If it is wrong, returns the resolution that
+    /// refuses it.
+    pub(crate) fn complete_rollout(&self, history: HistoryReader) -> ApiResult<Result<VersionRecords, Resolution>> {
+        let refusal = self.needs_merge_check().then(|| self.clone().check_deferred_merge(history).transpose());
+        if let Some(verdict) = refusal.flatten() {
+            return self.create_resolution(verdict, CompilationPin::new(self.policy.load_value()?)).map(Err);
         }
-        let (inventory, edit) = (self.inventory.clone(), self.record.clone());
-        Ok(Resolution { source_hash, inventory, verdict, is_bad_input, records, edit, _pin: pin })
+        let mut records = BTreeMap::new();
+        let checked_out = [
+            self.record.policy.checkout.as_ref().and(self.edit.policy.as_ref()).map(Content::load_blob),
+            self.record.inventory.checkout.as_ref().and(self.edit.inventory.as_ref()).map(Content::load_blob),
+        ];
+        let blobs = [Some(self.policy.load_blob()), self.inventory.as_ref()].into_iter().chain(checked_out);
+        history.add_contents(blobs.flatten(), &mut records)?;
+        // Database formats 1 and 2 have no such record.
+        if let Some(active) = history.state.get_active() {
+            records.insert(format_inventory_key(active.version), encode_json(&active.network.inventory));
+        }
+        Ok(Ok(VersionRecords {
+            source_hash: self.policy.load_value()?.compute_hash(),
+            records,
+            edit: self.record.clone(),
+        }))
     }
 
     /// Proves the merged policy and checks its merge. After a failure, the errors of the submitted policy come first.

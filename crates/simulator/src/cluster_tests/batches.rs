@@ -94,8 +94,8 @@ fn a_burst_of_edits_shares_its_log_entries_and_its_prepare() {
     let entry_count = cluster.leader.state.revision - first_revision;
     assert!(entry_count < EDIT_COUNT, "{entry_count} log entries");
     let prepared_versions = BTreeSet::from_iter(cluster.stored_versions.iter().map(|&(_, version, _)| version));
-    // The first edit is proposed while it is alone in the log.
-    assert_eq!(prepared_versions, [1, 2, 1 + EDIT_COUNT].into());
+    // The first edit may be proposed while it is alone in the log.
+    assert_eq!(&prepared_versions - &[2].into(), [1, 1 + EDIT_COUNT].into());
     assert!(cluster.active_versions.iter().all(|&(_, version)| version != 2));
 }
 

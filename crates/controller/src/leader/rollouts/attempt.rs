@@ -10,12 +10,12 @@ use metaroute_policy::catch_panic;
 use metaroute_protocol::{Blob, BlobId, Configuration, Verdict, VerdictState};
 
 use super::confirmation::Confirmation;
-use super::resolve_task::ResolveOutput;
+use super::resolve_task::{ResolveOutput, ResolveStep};
 use super::{Action, Context, Proposal, ResolveTask, Resolved};
 use crate::history::decode_blob;
 use crate::leader::acknowledgments::WaitReason;
 use crate::leader::{Intent, JobPlan};
-use crate::resolution::{MergedEdit, Resolution};
+use crate::resolution::{MergedEdit, Resolution, VersionRecords};
 use crate::state::{Change, Rollout, State, encode_json, format_bad_input_key};
 
 /// How long after its deadline the refusal of a rollout waits for its proof. The client waits longer.
@@ -51,11 +51,13 @@ pub(super) struct Attempt {
     pub(super) policy: Option<Blob>,
     /// False if the merge was refused, or changes the inventory or the assertions.
     pub(super) can_be_parent: bool,
-    /// Set between the end of the merge and the start of the proof.
-    unproved_merge: Option<Arc<MergedEdit>>,
-    /// Identifies the merge whose proof has started.
-    proved_merge: Weak<MergedEdit>,
+    merge: Option<Arc<MergedEdit>>,
+    /// The proof, or the completion, once it can start.
+    next_step: Option<ResolveStep>,
     pub(super) resolution: Option<Arc<Resolution>>,
+    /// Set once the merge has passed its check. Until then, `held_verdict` has the result of the dry run.
+    records: Option<Arc<VersionRecords>>,
+    pub(super) held_verdict: Option<ApiResult<Verdict>>,
     pub(super) plan: Option<JobPlan>,
     /// When `plan` was made.
     basis: Basis,
@@ -105,13 +107,28 @@ impl Attempt {
             batch_wait_message,
             ..Self::new(self.start_time, self.deadline, self.min_epoch)
         };
-        actions.extend(self.create_task(context, rollout, None));
+        actions.extend(self.create_task(context, rollout, ResolveStep::Merge));
     }
 
     pub(super) fn start_proof(&mut self, context: &Context, rollout: &Rollout) -> Option<Action> {
-        let merge = self.unproved_merge.take()?;
-        self.proved_merge = Arc::downgrade(&merge);
-        self.create_task(context, rollout, Some(merge))
+        let step = self.next_step.take_if(|step| matches!(step, ResolveStep::Prove(_)))?;
+        self.create_task(context, rollout, step)
+    }
+
+    /// Starts the check of the merge, if the proof has passed.
+    pub(super) fn start_completion(&mut self, context: &Context, rollout: &Rollout) -> Option<Action> {
+        let step = self.next_step.take_if(|step| matches!(step, ResolveStep::Complete(_)))?;
+        self.create_task(context, rollout, step)
+    }
+
+    /// Whether the dry run has ended before the check of the merge.
+    pub(super) fn is_merge_check_last(&self) -> bool {
+        self.held_verdict.is_some() && self.is_incomplete()
+    }
+
+    /// Whether the check of the merge is running, or has yet to start.
+    pub(super) fn is_incomplete(&self) -> bool {
+        self.resolution.is_some() && self.records.is_none() && self.verdict.is_none()
     }
 
     /// Advances the proof of a rollout that will be refused, whose verdict needs it. Returns false once it has ended.
@@ -134,27 +151,46 @@ impl Attempt {
         verdict.reason.clone().filter(|_| verdict.state == VerdictState::Rejected)
     }
 
-    fn create_task(&self, context: &Context, rollout: &Rollout, merge: Option<Arc<MergedEdit>>) -> Option<Action> {
+    fn create_task(&self, context: &Context, rollout: &Rollout, step: ResolveStep) -> Option<Action> {
         let (request_id, state) = (rollout.request_id.clone(), context.state.clone());
-        Some(Action::Resolve(ResolveTask { request_id, parent: self.parent.clone()?, state, merge }.into()))
+        Some(Action::Resolve(ResolveTask { request_id, parent: self.parent.clone()?, state, step }.into()))
     }
 
     pub(super) fn handle_resolution(&mut self, Resolved { parent, result, .. }: Resolved) {
+        let is_own =
+            |merge: &Weak<MergedEdit>| self.merge.as_ref().is_some_and(|own| Arc::downgrade(own).ptr_eq(merge));
         match result {
-            _ if !self.is_resolving() || self.parent != Some(parent) => {}
+            _ if !(self.is_resolving() || self.is_incomplete()) || self.parent != Some(parent) => {}
             Ok(ResolveOutput::Merged(merge)) if self.policy.is_none() => {
                 self.can_be_parent =
                     merge.refusal.is_none() && merge.inventory.is_none() && !merge.changes_assertions();
-                (self.policy, self.unproved_merge) = (Some(merge.policy.load_blob().clone()), Some(merge));
+                self.policy = Some(merge.policy.load_blob().clone());
+                (self.next_step, self.merge) = (Some(ResolveStep::Prove(merge.clone())), Some(merge));
             }
-            Ok(ResolveOutput::Proved(merge, resolution)) if self.proved_merge.ptr_eq(&merge) => {
-                self.verdict =
-                    (resolution.verdict.state != VerdictState::Passed).then(|| Ok(resolution.verdict.clone()));
+            Ok(ResolveOutput::Proved(merge, resolution) | ResolveOutput::Completed(merge, Err(resolution)))
+                if is_own(&merge) =>
+            {
+                match resolution.verdict.state {
+                    VerdictState::Passed => self.next_step = self.merge.clone().map(ResolveStep::Complete),
+                    _ => self.fail_resolution(Ok(resolution.verdict.clone())),
+                }
                 self.resolution = Some(resolution);
             }
+            Ok(ResolveOutput::Completed(merge, Ok(records))) if is_own(&merge) => {
+                (self.records, self.verdict, self.merge) = (Some(records), self.held_verdict.take(), None);
+            }
             Ok(_) => {}
-            Err(error) => self.verdict = Some(Err(error)),
+            Err(error) => self.fail_resolution(Err(error)),
         }
+    }
+
+    fn fail_resolution(&mut self, verdict: ApiResult<Verdict>) {
+        (self.verdict, self.plan, self.proposal, self.merge) = (Some(verdict), None, None, None);
+    }
+
+    /// The refusal of a wrong merge precedes the result of its dry run.
+    fn set_verdict(&mut self, verdict: Option<ApiResult<Verdict>>) {
+        *(if self.records.is_some() { &mut self.verdict } else { &mut self.held_verdict }) = verdict;
     }
 
     /// Ends a rollout whose submitted policy does not compile, which holds for any parent.
@@ -175,7 +211,10 @@ impl Attempt {
         actions: &mut Vec<Action>,
     ) {
         let is_proved = self.resolution.as_ref().is_some_and(|resolved| resolved.verdict.state == VerdictState::Passed);
-        if !is_proved || self.has_current_dry_run(context.state) || (self.plan.is_none() && self.verdict.is_some()) {
+        if !is_proved
+            || self.has_current_dry_run(context.state)
+            || (self.plan.is_none() && (self.verdict.is_some() || self.held_verdict.is_some()))
+        {
             return;
         }
         let parent = self.parent.clone().unwrap_or(Parent::Version(0));
@@ -185,7 +224,8 @@ impl Attempt {
         let intent = earlier.filter(is_usable).or(context.intent);
         let plan = self.start_dry_run(&Context { intent, ..*context }, rollout, &parent, actions);
         self.is_repeated |= self.plan.is_some();
-        (self.verdict, self.proposal, self.confirmation) = (plan.as_ref().err().cloned().map(Err), None, None);
+        self.set_verdict(plan.as_ref().err().cloned().map(Err));
+        (self.proposal, self.confirmation) = (None, None);
         (self.plan, self.basis) = (plan.ok(), get_basis(context.state));
     }
 
@@ -215,7 +255,8 @@ impl Attempt {
         match &mut self.confirmation {
             Some(confirmation) => confirmation.finish_dry_run(resolution.verdict.clone(), output),
             None => {
-                self.verdict = Some(output.and_then(|output| plan.build_verdict(resolution.verdict.clone(), output)))
+                let verdict = output.and_then(|output| plan.build_verdict(resolution.verdict.clone(), output));
+                self.set_verdict(Some(verdict));
             }
         }
     }
@@ -228,8 +269,12 @@ impl Attempt {
         (plan, verdict)
     }
 
-    pub(super) fn get_resolution(&self) -> &Resolution {
+    fn get_resolution(&self) -> &Resolution {
         self.resolution.as_ref().expect("a dry run follows the proof")
+    }
+
+    pub(super) fn get_records(&self) -> &VersionRecords {
+        self.records.as_ref().expect("a verified rollout is complete")
     }
 
     pub(super) fn has_inventory(&self) -> bool {

@@ -159,7 +159,7 @@ impl RolloutQueue {
         let mut archived_keys = BTreeSet::new();
         for (rollout, version) in batch.iter().filter_map(|rollout| Some((rollout, rollout.version?))) {
             let attempt = self.get_attempt(rollout);
-            let (resolution, (_, verdict)) = (attempt.get_resolution(), attempt.get_latest_dry_run());
+            let (records, (_, verdict)) = (attempt.get_records(), attempt.get_latest_dry_run());
             let sources = attempt.get_policy().id();
             let mut verdict =
                 Verdict { state: VerdictState::Committed, base_version, version: Some(version), ..verdict.clone() };
@@ -172,12 +172,12 @@ impl RolloutQueue {
                 author: rollout.author.clone(),
                 message: rollout.message.clone(),
                 time: context.options.environment.get_timestamp(),
-                source_hash: resolution.source_hash.clone(),
+                source_hash: records.source_hash.clone(),
                 source_id: Some(sources),
                 source: None,
                 verdict,
             });
-            let records = resolution.list_records(version, base_version, committed.network.inventory);
+            let records = records.list_records(version, base_version, committed.network.inventory);
             let records = records.filter(|(key, _)| archived_keys.insert(key.clone()));
             changes.extend(records.map(|(key, value)| Change::ArchiveRecord { key, value }));
             let configuration = Configuration { version, sources, ..committed.clone() };

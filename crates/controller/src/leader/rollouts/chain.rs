@@ -85,6 +85,9 @@ impl RolloutQueue {
         let mut tip = Some(Parent::Version(newest));
         let (mut chain_length, mut is_growing) = (0, false);
         let (mut resolving_count, mut planned, mut is_merging) = (0, Vec::new(), false);
+        // The dry runs and the prepare wait for the proofs, so those go first.
+        let is_proving = self.attempts.values().any(Attempt::is_resolving);
+        let (mut completing_count, max_completing_count) = (0, if is_proving { 1 } else { MAX_RESOLVING_COUNT });
         let mut chain_intent = None;
         for rollout in context.state.rollouts.iter().filter(|rollout| rollout.record.is_none()) {
             let attempt = self.get_attempt_mut(rollout);
@@ -132,6 +135,10 @@ impl RolloutQueue {
             }
             actions.extend(attempt.start_proof(context, rollout));
             resolving_count += usize::from(attempt.is_resolving());
+            if attempt.is_incomplete() && completing_count < max_completing_count {
+                completing_count += 1;
+                actions.extend(attempt.start_completion(context, rollout));
+            }
             attempt.wait_reason = describe_wait(context, attempt);
 
             if let Some(reason) = attempt.get_failure().filter(|_| parent.is_some()) {
@@ -165,7 +172,7 @@ impl RolloutQueue {
 
 fn describe_wait(context: &Context, attempt: &Attempt) -> WaitReason {
     let message = match attempt {
-        _ if attempt.is_resolving() => "the merge has not finished".to_owned(),
+        _ if attempt.is_resolving() || attempt.is_merge_check_last() => "the merge has not finished".to_owned(),
         Attempt { plan: Some(_), verdict: None, .. } => "the dry run has not finished".to_owned(),
         _ => format!("rollout {} has not finished", context.state.rollouts[0].request_id),
     };

@@ -1,4 +1,4 @@
-//! The merge of a rollout into its parent and the proof of the result, which are too slow for the leader's thread.
+//! The merge of a rollout into its parent, the proof of the result and the check of the merge, which are too slow for the leader's thread.
 
 use std::sync::{Arc, Weak};
 
@@ -9,7 +9,7 @@ use metaroute_protocol::{Blob, BlobPatch, Verdict, VerdictState};
 use super::attempt::Parent;
 use crate::history::HistoryReader;
 use crate::leader::{Environment, Input};
-use crate::resolution::{Content, Edit, MergedEdit, Resolution};
+use crate::resolution::{Content, Edit, MergedEdit, Resolution, VersionRecords};
 use crate::state::{Rollout, State};
 
 /// Work for another thread.
@@ -18,8 +18,14 @@ pub struct ResolveTask {
     pub(crate) request_id: String,
     pub(super) parent: Parent,
     pub(super) state: Arc<State>,
-    /// The merge to prove. Without it, the task merges.
-    pub(super) merge: Option<Arc<MergedEdit>>,
+    pub(super) step: ResolveStep,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum ResolveStep {
+    Merge,
+    Prove(Arc<MergedEdit>),
+    Complete(Arc<MergedEdit>),
 }
 
 /// The result of a [`ResolveTask`].
@@ -34,17 +40,23 @@ pub struct Resolved {
 pub(super) enum ResolveOutput {
     Merged(Arc<MergedEdit>),
     Proved(Weak<MergedEdit>, Arc<Resolution>),
+    /// The error replaces the result of the proof.
+    Completed(Weak<MergedEdit>, Result<Arc<VersionRecords>, Arc<Resolution>>),
 }
 
 impl ResolveTask {
-    /// Merges or proves, which may take seconds, and returns the leader's next input.
+    /// Takes the step, which may take seconds, and returns the leader's next input.
     pub fn resolve_edit(self, environment: &dyn Environment) -> Input {
         let history = HistoryReader { environment, state: &self.state };
-        let resolve = || match self.merge.clone() {
-            Some(edit) => edit
-                .prove_rollout(history)
-                .map(|resolution| ResolveOutput::Proved(Arc::downgrade(&edit), resolution.into())),
-            None => self.merge_edit(history).map(ResolveOutput::Merged),
+        let resolve = || match &self.step {
+            ResolveStep::Merge => self.merge_edit(history).map(ResolveOutput::Merged),
+            ResolveStep::Prove(edit) => {
+                Ok(ResolveOutput::Proved(Arc::downgrade(edit), edit.prove_rollout(history)?.into()))
+            }
+            ResolveStep::Complete(edit) => {
+                let result = edit.complete_rollout(history)?.map(Arc::new).map_err(Arc::new);
+                Ok(ResolveOutput::Completed(Arc::downgrade(edit), result))
+            }
         };
         let result = catch_panic(resolve).unwrap_or_else(|error| Err(error.into()));
         Input::Resolved(Resolved { request_id: self.request_id, parent: self.parent, result })

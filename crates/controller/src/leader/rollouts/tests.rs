@@ -102,6 +102,6 @@ fn panic_in_the_plan_of_a_dry_run_fails_only_its_rollout() {
         let mut attempt = Attempt::default();
         attempt.resolution = Some(resolution.into());
         attempt.update_dry_run(context, &context.state.rollouts[0], None, &mut Vec::new());
-        assert!(attempt.get_failure().unwrap().contains("a bug in metaroute"));
+        assert!(attempt.held_verdict.unwrap().unwrap_err().message.contains("a bug in metaroute"));
     });
 }
