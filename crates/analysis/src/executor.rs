@@ -96,7 +96,15 @@ impl Executor {
         if slices.indexes().last().is_none_or(|&index| index >= slices.total_count()) {
             return Err(AnalysisError::Internal(format!("{slices:?} is out of range")));
         }
-        let model = time_stage("worker: specialize for the links", || self.load_model(state, &job.policy))?;
+        let model = time_stage("worker: specialize for the links", || {
+            // After events, the edit then shares the attributes that the model of its base has bound.
+            let base = match &job.task {
+                Task::DryRun { base: Some(base), .. } if base_network.shares_state_with(&state.network) => Some(base),
+                _ => None,
+            };
+            let base = base.and_then(|base| self.load_model(state, base, None).ok());
+            self.load_model(state, &job.policy, base)
+        })?;
         let output = match &job.task {
             Task::DryRun { version, base, events, assertions, overrides, sweep } => {
                 // A cached model may hold an older copy of the same network.
@@ -136,7 +144,7 @@ impl Executor {
                 let simulation = Simulation::converge(model, &destinations, progress);
                 let converge_base = |sources| {
                     let base_model = match base_network.shares_state_with(&state.network) {
-                        true => self.load_model(state, sources)?,
+                        true => self.load_model(state, sources, None)?,
                         false => self.models().load_model(
                             &self.load_policy(sources)?,
                             base_network,
@@ -260,14 +268,22 @@ impl Executor {
         destinations: &[DestinationId],
         progress: &Progress,
     ) -> Result<(Simulation, Vec<DestinationId>)> {
-        let base_model = self.load_model(state, base)?;
+        let base_model = self.load_model(state, base, None)?;
         let destinations = base_model.list_affected_destinations(model, destinations);
         Ok((Simulation::converge(base_model, &destinations, progress), destinations))
     }
 
-    fn load_model(&self, state: &NetworkState, sources: &Arc<Sources>) -> Result<Arc<Model>> {
+    /// A cached model of the same policy is a better start than `similar`.
+    fn load_model(
+        &self,
+        state: &NetworkState,
+        sources: &Arc<Sources>,
+        similar: Option<Arc<Model>>,
+    ) -> Result<Arc<Model>> {
         let policy = self.load_policy(sources)?;
-        self.models().load_model(&policy, &state.network, self.bases.find_model(&policy, &state.network).as_ref())
+        let cached = self.bases.find_model(&policy, &state.network);
+        let similar = cached.clone().filter(|model| *model.compiled_policy() == policy).or(similar).or(cached);
+        self.models().load_model(&policy, &state.network, similar.as_ref())
     }
 
     fn load_policy(&self, sources: &Sources) -> Result<Arc<CompiledPolicy>> {

@@ -82,8 +82,17 @@ impl NetworkIndex {
                 index.checks.owners.derive((network, &tree), changed, scope).map(Arc::new)
             }
         };
+        let has_same_checks = |(index, _): &&(&Arc<Self>, _)| {
+            index.assertions_hash == assertions.text_hash
+                && index.checks.column_types == table.types
+                && (index.base.is_none() && base.is_none())
+        };
+        let checks = match predecessor.as_ref().filter(has_same_checks) {
+            Some((index, _)) => index.checks.rebind_prefixes(assertions, network, tree.clone(), load_owners),
+            None => Checks::new(assertions, (&table, base.as_ref()), tree.clone(), load_owners),
+        };
         let index = Arc::new(Self {
-            checks: Checks::new(assertions, (&table, base.as_ref()), tree.clone(), load_owners),
+            checks,
             demands,
             region_ids: predecessor
                 .as_ref()

@@ -95,8 +95,10 @@ impl Simulation {
     /// Returns the table of each of `destinations` that `model`, which differs only in events, leaves as it is.
     fn find_valid_tables(&self, model: &Model, destinations: &[DestinationId]) -> Option<Vec<Option<ClassResult>>> {
         let own = self.model();
-        (own.compiled_policy() == model.compiled_policy() && own.network().shares_inventory_with(model.network()))
-            .then_some(())?;
+        let is_sibling = own.compiled_policy() == model.compiled_policy()
+            && own.network().shares_inventory_with(model.network())
+            && own.may_discard() == model.may_discard();
+        is_sibling.then_some(())?;
         let translation = Translation::new(own.network(), model.network());
         let difference = Difference::new(own, model, &translation, destinations)?;
         let find_table = |(class, &destination): (ClassId, &DestinationId)| {

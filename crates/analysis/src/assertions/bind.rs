@@ -11,7 +11,7 @@ use super::{Assertion, Assertions, Rule};
 use crate::failures::list_missing_groups;
 use crate::forwarding::{CandidateScope, Owners};
 use foldhash::HashMap;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use metaroute_network::{DEMANDS_FILE, Network};
 use metaroute_policy::PrefixList;
 use metaroute_selector::PrefixTree;
@@ -76,15 +76,51 @@ impl Checks {
         checks.delay_index = has_delays.then_some(index);
         checks.increase_limits.sort_by_key(|&(measure_index, ..)| measure_index);
         checks.measures.iter_mut().flat_map(|(_, sets)| sets).for_each(|set| set.sort_unstable());
-        checks.selection =
-            SelectionIndex::new(&checks.items.iter().map(|check| check.prefixes.as_ref()).collect_vec(), &checks.tree);
+        checks.index_destinations(assertions, table.network, load_owners)
+    }
+
+    /// Returns the checks of the same `assertions`, with no base, after announcements and withdrawals have led to `network`.
+    pub(crate) fn rebind_prefixes(
+        &self,
+        assertions: &Assertions,
+        network: &Network,
+        tree: Arc<PrefixTree>,
+        load_owners: impl FnOnce(&CandidateScope) -> Option<Arc<Owners>>,
+    ) -> Self {
+        let mut checks = Self { tree, fallback_checks: HashMap::default(), ..self.clone() };
+        let starts = assertions.list_check_indexes().chain([checks.items.len()]);
+        for (assertion, binding, (start, end)) in izip!(&assertions.items, &mut checks.bindings, starts.tuple_windows())
+        {
+            let prefixes = assertion.prefixes.as_ref().map(|selector| selector.resolve_list(network));
+            let fallback;
+            (fallback, binding.fallback_warning) = assertion.resolve_fallback(network, &checks.tree);
+            binding.unmatched_items = assertion.list_unmatched_items(network, &checks.tree);
+            for check in &mut checks.items[start..end] {
+                (check.prefixes, check.fallback) = (prefixes.clone(), fallback.clone());
+                if let Rule::OnlyChange(selector) = &assertion.rule {
+                    check.test = Test::Unchanged(selector.resolve_list(network));
+                }
+            }
+        }
+        checks.index_destinations(assertions, network, load_owners)
+    }
+
+    fn index_destinations(
+        self,
+        assertions: &Assertions,
+        network: &Network,
+        load_owners: impl FnOnce(&CandidateScope) -> Option<Arc<Owners>>,
+    ) -> Self {
+        let mut checks = self;
+        let lists = checks.items.iter().map(|check| check.prefixes.as_ref()).collect_vec();
+        checks.selection = SelectionIndex::new(&lists, &checks.tree).into();
         for (index, check) in checks.items.iter().enumerate() {
-            for id in check.fallback.prefixes.iter().filter_map(|prefix| table.network.find_destination(prefix)) {
+            for id in check.fallback.prefixes.iter().filter_map(|prefix| network.find_destination(prefix)) {
                 checks.fallback_checks.entry(id).or_default().grow_and_insert(index);
             }
         }
-        let scope = assertions.find_candidate_scope(table.network, &checks);
-        checks.owners = load_owners(&scope).unwrap_or_else(|| Owners::new(table.network, &checks.tree, scope).into());
+        let scope = assertions.find_candidate_scope(network, &checks);
+        checks.owners = load_owners(&scope).unwrap_or_else(|| Owners::new(network, &checks.tree, scope).into());
         checks
     }
 }

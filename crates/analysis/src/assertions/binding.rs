@@ -4,6 +4,7 @@ use foldhash::HashSet;
 use metaroute_selector::PrefixItem;
 
 /// What an assertion names and the network lacks. Its checks apply to the rest.
+#[derive(Clone)]
 pub(super) struct Binding {
     /// Each describes an unknown value of a router selector, or a missing column or file.
     pub(super) errors: Vec<String>,

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use std::{cmp::Reverse, sync::Arc};
 
 /// The assertions and the gate's test for leaks, bound to one state of the network.
+#[derive(Clone)]
 pub(crate) struct Checks {
     pub(crate) tree: Arc<PrefixTree>,
     pub(crate) owners: Arc<Owners>,
@@ -24,7 +25,7 @@ pub(crate) struct Checks {
     pub(crate) column_types: ColumnTypes,
     /// The same assertions have the same indexes on every network.
     pub(crate) items: Vec<Check>,
-    pub(super) selection: SelectionIndex,
+    pub(super) selection: Arc<SelectionIndex>,
     /// The indexes of the checks whose [`Fallback`] has each destination.
     pub(super) fallback_checks: foldhash::HashMap<DestinationId, FixedBitSet>,
     /// Each measure with its bounds. The same assertions give the same indexes on every network.
@@ -49,6 +50,7 @@ pub(crate) struct Checks {
 pub(super) type BoundSet = Vec<(u64, usize)>;
 
 /// A condition on (prefix, router) pairs.
+#[derive(Clone)]
 pub(crate) struct Check {
     pub(super) test: Test,
     pub(crate) judges_packets: bool,
@@ -61,6 +63,7 @@ pub(crate) struct Check {
     pub(crate) fallback: Fallback,
 }
 
+#[derive(Clone)]
 pub(super) enum Test {
     Reachable {
         is_expected: bool,

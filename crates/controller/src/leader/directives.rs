@@ -49,8 +49,10 @@ impl Leader {
     /// Recomputes the desired state, and schedules its broadcast if it has changed or is due.
     pub(super) fn update_directive(&mut self) {
         let (directive, blobs) = self.create_directive();
-        let is_inline =
-            |blob: &Blob| blob.id().length <= MAX_DIRECT_LENGTH && !self.directives.blobs.contains(blob.id());
+        let is_inline = |blob: &Blob| {
+            let is_patched = directive.patches.iter().any(|patch| [patch.old, patch.new].contains(&blob.id()));
+            blob.id().length <= MAX_DIRECT_LENGTH && !is_patched && !self.directives.blobs.contains(blob.id())
+        };
         self.directives.inline_blobs = blobs.iter().filter(is_inline).collect();
         let is_due = self.now >= self.directives.next_broadcast_time;
         // A worker must know its relays before a job arrives.

@@ -137,8 +137,10 @@ impl Leader {
             // In database formats 1 to 8, each shard is on the worker of the same number.
             return unhosted.into_iter().map(|shard| set_host(shard, WorkerId::from_shard(shard))).collect();
         }
-        // A rollout needs the hosts of both placements until it has ended.
-        let unused = hosts.keys().filter(|shard| !shards.contains(shard) && self.state.get_last_reserved().is_none());
+        // A rollout needs the hosts of both placements until it has ended. A new leader has yet to propose the first one again.
+        let first = self.state.rollouts.first();
+        let is_required = first.is_some_and(|first| first.version.is_some() || first.inventory.is_some());
+        let unused = hosts.keys().filter(|shard| !shards.contains(shard) && !is_required);
         let mut changes = Vec::from_iter(unused.map(|&shard| Change::SetHost { shard, host: None }));
         if !unhosted.is_empty() {
             changes.extend(self.choose_hosts(unhosted).into_iter().map(|(shard, worker)| set_host(shard, worker)));
