@@ -108,15 +108,13 @@ impl Auditor {
     /// Audits what has changed in a quiescent block. Returns it at rest, with the checksums of its updated advertisements.
     pub(super) fn close_block(&mut self, context: &Context, open: &mut OpenBlock) -> (Arc<StoredBlock>, Checksums) {
         let (model, graph, previous) = (context.model(), &context.graph, open.imports.stored.clone());
-        let (mut findings, changed_lanes) = match &previous {
+        let (mut findings, changes) = match &previous {
             Some(previous) => audit_repair(context, open, previous),
-            None => (open.block.audit(model, graph), LaneMask::MAX),
+            None => (open.block.audit(model, graph), Vec::new()),
         };
         audit_border(context, open, &mut findings);
         let on_invalid = |router, lanes| record_violations(&mut findings, router, lanes);
-        let base = previous.as_ref().filter(|_| changed_lanes == 0 && open.active_lanes == open.block.used_lanes());
-        let selections = (base.and_then(|base| self.merger.add_paths(context, open, base)))
-            .unwrap_or_else(|| self.merger.merge_paths(context, open, changed_lanes, on_invalid));
+        let selections = self.merger.merge_paths(context, open, &changes, on_invalid);
         let [imported, exported] =
             [&open.imports.advertised, &open.exports.advertised].map(|masks| SparseMasks::from_dense(masks));
         let is_unchanged = |old: &Arc<StoredBlock>| {
@@ -197,8 +195,12 @@ fn compute_checksums(
     checksums
 }
 
-/// Returns the findings of `previous`, updated by the audit of what differs from it, and the lanes in which a slot does.
-fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBlock>) -> (Vec<Findings>, LaneMask) {
+/// Returns the findings of `previous`, updated by the audit of what differs from it, and the routes whose slot does.
+fn audit_repair(
+    context: &Context,
+    open: &mut OpenBlock,
+    previous: &Arc<StoredBlock>,
+) -> (Vec<Findings>, Vec<(RouterId, LaneMask)>) {
     let outcome = open.block.audit_repair(context.model(), &context.graph, &open.candidates);
     let update_findings = |(lane, findings, patch, violations): (usize, &Findings, Vec<_>, _)| {
         let mut findings = Findings { violations, ..*findings };
@@ -209,8 +211,10 @@ fn audit_repair(context: &Context, open: &mut OpenBlock, previous: &Arc<StoredBl
         }
         findings
     };
-    let changed_lanes = outcome.patches.iter().positions(|patch| !patch.is_empty()).map(|lane| 1 << lane).sum();
-    (izip!(0.., &previous.findings, outcome.patches, outcome.violations).map(update_findings).collect(), changed_lanes)
+    let patches = outcome.patches.iter().enumerate();
+    let changes =
+        patches.flat_map(|(lane, patch)| patch.iter().map(move |&(router, _)| (RouterId(router), 1 << lane))).collect();
+    (izip!(0.., &previous.findings, outcome.patches, outcome.violations).map(update_findings).collect(), changes)
 }
 
 /// Among the resident routes, finds each export that is advertised but should not be or the reverse, and each advertised

@@ -13,10 +13,16 @@ use super::stored_block::StoredBlock;
 use crate::ClassId;
 use crate::block::{Block, Candidate};
 use crate::schedule::{ASCENT_PHASE, LAST_PHASE, Phase};
-use crate::simd::LaneMask;
+use crate::simd::{LaneMask, Word};
 use bytes::Bytes;
 use itertools::Itertools;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+
+/// As many as a repair of a large shard opens at once.
+const MAX_SPARE_BUFFER_COUNT: usize = 8;
+
+/// The memory of some blocks' routes, which is kept between runs. Its page faults would take as long as a small repair.
+pub(super) type SpareBuffers = Mutex<Vec<Vec<Word>>>;
 
 pub(super) struct OpenBlock {
     pub(super) block: Block,
@@ -31,6 +37,16 @@ pub(super) struct OpenBlock {
     pub(super) unknown_lanes: LaneMask,
     /// Whether the block only receives updates until the last phase.
     pub(super) is_listening: bool,
+    spare_buffers: Arc<SpareBuffers>,
+}
+
+impl Drop for OpenBlock {
+    fn drop(&mut self) {
+        let mut buffers = self.spare_buffers.lock().expect("no thread panics with the lock");
+        if buffers.len() < MAX_SPARE_BUFFER_COUNT {
+            buffers.push(self.block.replace_route_buffer(Vec::new()));
+        }
+    }
 }
 
 impl OpenBlock {
@@ -44,7 +60,10 @@ impl OpenBlock {
         let (model, graph, classes) = (context.model(), &context.graph, &context.setup.classes);
         let mut open = pool.take_value().unwrap_or_else(|| {
             let (imports, exports, active_lanes, candidates, stale_paths, unknown_lanes) = Default::default();
-            let block = Block::new(model, graph);
+            let (mut block, spare_buffers) = (Block::new(model, graph), context.setup.spare_buffers.clone());
+            block.replace_route_buffer(
+                spare_buffers.lock().expect("no thread panics with the lock").pop().unwrap_or_default(),
+            );
             Box::new(Self {
                 block,
                 imports,
@@ -54,6 +73,7 @@ impl OpenBlock {
                 stale_paths,
                 unknown_lanes,
                 is_listening: false,
+                spare_buffers,
             })
         });
         match stored {

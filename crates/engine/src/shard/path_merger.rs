@@ -6,17 +6,17 @@ use super::open_block::OpenBlock;
 use super::path::Hop;
 use super::path_rows::{ORIGIN_PATHS, PathRows, RowBuffer, compare_paths};
 use super::sparse_masks::{SparseMasks, SparseMasksBuilder};
-use super::stored_block::StoredBlock;
 use crate::block::{Block, NodeLanes};
 use crate::simd::{LaneMask, Simd, Word, iterate_lanes, with_simd};
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
+use itertools::izip;
 use metaroute_network::RouterId;
 
 /// Working memory, which is cleared after each block.
 pub(super) struct PathMerger {
     selections: SparseMasksBuilder,
-    /// By router: the lanes in which it is on a stored path that is retained.
-    retained_lanes: Vec<LaneMask>,
+    /// By hosted router: the lanes in which its stored slot no longer applies.
+    changed_lanes: Vec<LaneMask>,
     remainders: Remainders,
     buffer: RowBuffer,
 }
@@ -49,98 +49,67 @@ impl PathMerger {
         let hops = &context.border().hops;
         Self {
             selections: SparseMasksBuilder::new(hops.candidate_count()),
-            retained_lanes: vec![0; hops.routers.len()],
+            changed_lanes: vec![0; hops.routers.len()],
             remainders: Remainders { paths: PathRows::default(), queue: NodeLanes::new(hops.routers.len()) },
             buffer: RowBuffer::default(),
         }
     }
 
-    /// Returns the `stored` selections with the updated paths, unless one of those is invalid or disagrees with them. The hosted
-    /// routers must have their stored slots. Routers that are no longer on any path stay until their lane is merged.
-    pub(super) fn add_paths(
-        &mut self,
-        context: &Context,
-        open: &OpenBlock,
-        stored: &StoredBlock,
-    ) -> Option<SparseMasks> {
-        let (OpenBlock { block, imports, .. }, mut is_valid) = (open, true);
-        with_simd!(|simd| self
-            .insert_updated_paths(simd, context, (block, imports, Some(stored)), &mut |_, _| is_valid = false));
-        if self.selections.is_empty() {
-            return is_valid.then(|| stored.selections.clone());
-        }
-        if is_valid {
-            stored.selections.for_each_mask(|candidate, lanes| self.selections.add_lanes(candidate, lanes));
-        }
-        Some(self.selections.take_masks()).filter(|_| is_valid)
-    }
-
     /// Returns the selections of the block at rest. Calls `on_invalid` for each router at which a received path does not
     /// follow links to an origination, or disagrees with a hosted route or another path. A loop disagrees with itself.
-    /// A lane keeps its stored selections unless it has an update or is among the `changed_lanes` of the hosted routers.
+    ///
+    /// `changes` has the hosted routes whose slot differs from the stored one. The cost follows those and the updates, so a
+    /// remote router that is no longer on any path keeps its slot until its own path changes.
     pub(super) fn merge_paths(
         &mut self,
         context: &Context,
-        &OpenBlock { ref block, ref imports, active_lanes, .. }: &OpenBlock,
-        changed_lanes: LaneMask,
+        OpenBlock { block, imports, .. }: &OpenBlock,
+        changes: &[(RouterId, LaneMask)],
         mut on_invalid: impl FnMut(RouterId, LaneMask),
     ) -> SparseMasks {
-        let (model, graph, border, mut slots) = (context.model(), &context.graph, context.border(), Vec::new());
-        let merged_lanes =
-            imports.updated.iter().fold(changed_lanes, |union, lanes| union | lanes) & block.used_lanes();
+        let (model, graph, hops, mut slots) = (context.model(), &context.graph, &context.border().hops, Vec::new());
+        changes.iter().for_each(|&(router, lanes)| self.changed_lanes[router.index()] |= lanes);
         for &router in &graph.format.routers {
-            block.list_slots((model, graph), graph.get_node(router), merged_lanes, &mut slots);
-            let hop = border.hops.get_hop(router);
-            slots.drain(..).for_each(|(slot, lanes)| self.selections.add_lanes(hop.get_candidate(slot), lanes));
-        }
-        if let Some(stored) = &imports.stored {
-            stored
-                .selections
-                .for_each_mask(|candidate, lanes| self.selections.add_lanes(candidate, lanes & !merged_lanes));
-            for (advertiser, advertised, updated) in
-                itertools::izip!(&border.imports, &imports.advertised, &imports.updated)
-            {
-                self.remainders.queue.insert(advertiser.router.0, advertised & !updated & active_lanes & merged_lanes);
+            let lanes = if imports.stored.is_some() { self.changed_lanes[router.index()] } else { block.used_lanes() };
+            if lanes != 0 {
+                block.list_slots((model, graph), graph.get_node(router), lanes, &mut slots);
+                let hop = hops.get_hop(router);
+                slots.drain(..).for_each(|(slot, lanes)| self.selections.add_lanes(hop.get_candidate(slot), lanes));
             }
-            with_simd!(|_simd| self.retain_paths(stored, &mut on_invalid));
         }
-        with_simd!(|simd| self.insert_updated_paths(simd, context, (block, imports, None), &mut on_invalid));
-        if imports.stored.is_some() {
-            self.retained_lanes.fill(0);
+        with_simd!(|simd| self.insert_updated_paths(simd, context, (block, imports), &mut on_invalid));
+        let added = self.selections.take_masks();
+        let Some(stored) = &imports.stored else { return added };
+        let mut roots = changes.to_vec();
+        added.for_each_mask(|candidate, lanes| {
+            let lanes = lanes & !stored.selections.get_mask(candidate);
+            roots.extend((lanes != 0).then(|| (hops.get_receiver(candidate), lanes)));
+        });
+        if roots.is_empty() {
+            return stored.selections.clone();
         }
-        self.selections.take_masks()
+        // A stored path through a router that has another slot now is outdated, so an update must have replaced it.
+        let outdated = stored.find_dependent_routes(roots.into_iter());
+        for (import, advertised, updated) in izip!(&context.border().imports, &imports.advertised, &imports.updated) {
+            on_invalid(import.router, advertised & !updated & outdated[import.router.index()]);
+        }
+        for (&hop, lanes) in hops.routers.iter().zip(outdated).filter(|&(_, lanes)| lanes != 0) {
+            let lanes = if hop.is_hosted { std::mem::take(&mut self.changed_lanes[hop.router.index()]) } else { lanes };
+            stored.for_each_slot(hop, lanes, |slot, lanes| self.selections.add_lanes(hop.get_candidate(slot), lanes));
+        }
+        stored.selections.replace_lanes(&self.selections.take_masks(), &added)
     }
 
-    /// Copies the `stored` paths of the queued routes. Those are invalid on which a hosted router has another slot now.
-    #[inline(always)]
-    fn retain_paths(&mut self, stored: &StoredBlock, on_invalid: &mut impl FnMut(RouterId, LaneMask)) {
-        let (Self { selections, retained_lanes, remainders, .. }, hops) = (self, &stored.border.hops);
-        while let Some((node, lanes)) = remainders.queue.pop() {
-            let router = RouterId(node);
-            let hop = hops.get_hop(router);
-            retained_lanes[router.index()] |= lanes;
-            stored.for_each_slot(hop, lanes, |slot, lanes| {
-                match hop.is_hosted {
-                    true => on_invalid(router, lanes & !selections.get_mask(hop.get_candidate(slot))),
-                    false => selections.add_lanes(hop.get_candidate(slot), lanes),
-                }
-                if let Some(next) = hops.follow_slot(hop, slot) {
-                    remainders.queue.insert(next.router.0, lanes & !retained_lanes[next.router.index()]);
-                }
-            });
-        }
-    }
-
-    /// Checks the updated paths against the selections so far and those of `base`, and adds their other routers.
+    /// Checks the updated paths against each other and the hosted routes, and adds their remote routers to the selections.
     #[inline(always)]
     fn insert_updated_paths(
         &mut self,
         simd: impl Simd,
         context: &Context,
-        (block, imports, base): (&Block, &Imports, Option<&StoredBlock>),
+        (block, imports): (&Block, &Imports),
         on_invalid: &mut impl FnMut(RouterId, LaneMask),
     ) {
-        let (Self { selections, retained_lanes, remainders, buffer, .. }, border) = (self, context.border());
+        let (Self { selections, changed_lanes, remainders, buffer, .. }, border) = (self, context.border());
         remainders.paths.reset(border.hops.routers.len());
         for (import, advertiser) in border.imports.iter().enumerate() {
             let lanes = imports.advertised[import] & imports.updated[import];
@@ -156,13 +125,15 @@ impl PathMerger {
         while let Some((node, lanes)) = remainders.queue.pop() {
             let router = RouterId(node);
             let hop = border.hops.get_hop(router);
-            let mut decided = if hop.is_hosted { LaneMask::MAX } else { retained_lanes[hop.router.index()] };
-            base.inspect(|base| base.for_each_slot(hop, lanes, |_, lanes| decided |= lanes));
             // Returns the lanes in which the router has `slot`.
             let mut select_slot = |slot, lanes| {
-                selections.add_lanes(hop.get_candidate(slot), lanes & !decided);
-                let stored = base.map_or(0, |base| base.selections.get_mask(hop.get_candidate(slot)));
-                lanes & (selections.get_mask(hop.get_candidate(slot)) | stored)
+                let candidate = hop.get_candidate(slot);
+                if !hop.is_hosted {
+                    selections.add_lanes(candidate, lanes);
+                    return lanes;
+                }
+                let stored = imports.stored.as_ref().map_or(0, |stored| stored.selections.get_mask(candidate));
+                lanes & (selections.get_mask(candidate) | stored & !changed_lanes[router.index()])
             };
             let (row, mut valid) = (remainders.paths.get_row(hop.router.index()), 0);
             let ended = lanes & compare_paths(simd, row, &ORIGIN_PATHS);
@@ -196,9 +167,6 @@ impl PathMerger {
             }
             if valid != lanes {
                 on_invalid(hop.router, lanes & !valid);
-                if base.is_some() {
-                    return remainders.queue.clear();
-                }
             }
         }
     }

@@ -108,6 +108,7 @@ impl ShardPlan {
         RepairCosts {
             lane_costs: self.bases.par_iter().enumerate().filter_map(estimate_block).collect(),
             has_routes: self.bases.iter().any(Option::is_some),
+            has_empty_block: self.bases.iter().any(Option::is_none),
         }
     }
 

@@ -116,6 +116,15 @@ impl ShardRun {
         self.tasks.len().div_ceil(self.group_size)
     }
 
+    /// Returns the phase in which `group` starts. It is equal on all connected shards.
+    pub fn get_first_phase(&self, group: usize) -> usize {
+        let is_phased = |task: &Task| match *task {
+            Task::Continue(block) => self.plan.strategy.is_phased(block),
+            Task::Restart(_) => true,
+        };
+        if self.tasks[self.list_tasks(group)].iter().any(is_phased) { 0 } else { Self::PHASE_COUNT - 1 }
+    }
+
     pub(super) fn context(&self) -> &Context {
         &self.plan.context
     }

@@ -2,6 +2,7 @@
 
 use super::block_order::BlockOrder;
 use super::border::Border;
+use super::open_block::SpareBuffers;
 use super::{Plane, ShardId};
 use crate::compile::Extensions;
 use crate::graph::Graph;
@@ -22,6 +23,8 @@ pub struct ShardSetup {
     pub(super) schedule: Arc<Graph>,
     pub(super) classes: Arc<Classes>,
     pub(super) order: Arc<BlockOrder>,
+    /// Successive setups share them.
+    pub(super) spare_buffers: Arc<SpareBuffers>,
 }
 
 impl ShardSetup {
@@ -38,6 +41,7 @@ impl ShardSetup {
         previous: Option<&Self>,
     ) -> Self {
         let (network, previous) = (model.network(), previous.filter(|previous| previous.plane == plane));
+        let spare_buffers = previous.map(|old| old.spare_buffers.clone()).unwrap_or_default();
         let inventory = network.without_events();
         let inventory_destinations =
             match previous.filter(|old| old.model.network().without_events().shares_originations_with(&inventory)) {
@@ -68,7 +72,7 @@ impl ShardSetup {
             Some(old) => old.order.clone(),
             None => BlockOrder::new(network, owners, &classes).into(),
         };
-        Self { order, model, plane, inventory_destinations, border, schedule, classes }
+        Self { spare_buffers, order, model, plane, inventory_destinations, border, schedule, classes }
     }
 
     /// Returns the setup whose `aggregate` and `advertise` rules follow the routes that remain without `missing_sessions`.

@@ -34,6 +34,28 @@ impl SparseMasks {
         if self.bitmap[index / 64] >> (index % 64) & 1 == 0 { 0 } else { self.masks[self.get_rank(index)] }
     }
 
+    /// Returns these masks without the lanes of `removed`, and then with those of `added`. All must have one length.
+    pub(super) fn replace_lanes(&self, removed: &Self, added: &Self) -> Self {
+        let (mut bitmap, mut ranks) = (self.bitmap.clone(), self.ranks.clone());
+        let (mut masks, mut copied_count) = (Vec::with_capacity(self.masks.len() + added.masks.len()), 0);
+        for (word_index, word) in bitmap.iter_mut().enumerate() {
+            let old_rank = self.ranks[word_index] as usize;
+            ranks[word_index] = (masks.len() + old_rank - copied_count) as u32;
+            if removed.bitmap[word_index] | added.bitmap[word_index] != 0 {
+                masks.extend_from_slice(&self.masks[copied_count..old_rank]);
+                copied_count = old_rank + word.count_ones() as usize;
+                for_each_bit(std::mem::take(word) | added.bitmap[word_index], |bit| {
+                    let index = 64 * word_index + bit;
+                    let mask = self.get_mask(index) & !removed.get_mask(index) | added.get_mask(index);
+                    masks.extend((mask != 0).then_some(mask));
+                    *word |= u64::from(mask != 0) << bit;
+                });
+            }
+        }
+        masks.extend_from_slice(&self.masks[copied_count..]);
+        Self { bitmap, ranks, masks: masks.into() }
+    }
+
     #[inline]
     fn get_rank(&self, index: usize) -> usize {
         (self.ranks[index / 64] + (self.bitmap[index / 64] & !(u64::MAX << (index % 64))).count_ones()) as usize
@@ -87,10 +109,6 @@ impl SparseMasksBuilder {
     pub(super) fn add_lanes(&mut self, index: usize, lanes: LaneMask) {
         self.masks[index] |= lanes;
         self.bitmap[index / 64] |= u64::from(lanes != 0) << (index % 64);
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.bitmap.iter().fold(0, |union, word| union | word) == 0
     }
 
     /// Returns the masks, and clears them.

@@ -1,4 +1,4 @@
-//! Chooses the classes that start from empty tables instead of being repaired.
+//! Chooses the classes that start from empty tables instead of being repaired, and the blocks that need no phases.
 //!
 //! A router costs the same for one lane as for all. So a class that has lost its routes at many routers, where the others
 //! of its block have not, costs less if it *restarts* in a full block of such classes. See `journal/shard-repair.md`.
@@ -9,7 +9,7 @@ use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use itertools::Itertools;
 use metaroute_network::ArcId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The cost of one class in a full block that starts from empty tables, on all shards together.
 const RESTART_COST: u32 = 4096;
@@ -21,6 +21,8 @@ const ARCS_PER_RETURNED_ARC: u64 = 32;
 const OPENED_ARC_FACTOR: u64 = 2;
 /// Below this cost, the phases take more time in round trips than they save.
 const MIN_PHASED_COST: u64 = 2 * LANE_COUNT as u64 * RESTART_COST as u64;
+/// The same holds for one block below this cost, however many such blocks there are. See `journal/small-repairs.md`.
+const MIN_PHASED_BLOCK_COST: u32 = LANE_COUNT as u32 * RESTART_COST / 4;
 
 /// What some shards expect the repair of each class to cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,20 +31,24 @@ pub struct RepairCosts {
     pub(super) lane_costs: BTreeMap<usize, Vec<u16>>,
     /// Whether some block of some shard has routes to repair.
     pub(super) has_routes: bool,
+    /// Whether some block of some shard has none. It listens to its peers until the last phase, so it needs the others.
+    pub(super) has_empty_block: bool,
 }
 
-/// How the connected shards converge. It must be equal on all of them. By default they repair every class, in all phases.
+/// How the connected shards converge. It must be equal on all of them. By default they repair every class, in one phase.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairStrategy {
     /// By block.
     restarted_lanes: BTreeMap<usize, LaneMask>,
-    is_small: bool,
+    /// The blocks whose repaired lanes run through all phases. Those of the others run only the last one.
+    phased_blocks: BTreeSet<usize>,
 }
 
 impl RepairCosts {
     /// Adds the costs of other shards.
     pub fn merge(&mut self, other: Self) {
         self.has_routes |= other.has_routes;
+        self.has_empty_block |= other.has_empty_block;
         for (block, costs) in other.lane_costs {
             let sums = self.lane_costs.entry(block).or_insert_with(|| vec![0; costs.len()]);
             sums.iter_mut().zip(costs).for_each(|(sum, cost)| *sum = sum.saturating_add(cost));
@@ -51,19 +57,26 @@ impl RepairCosts {
 
     /// Returns the cheapest strategy, if these are the costs of all connected shards.
     pub fn choose_strategy(&self) -> RepairStrategy {
-        let choices = self.lane_costs.iter().map(|(&block, costs)| (block, choose_restarted_lanes(costs)));
-        let is_small = self.lane_costs.values().flatten().map(|&cost| u64::from(cost)).sum::<u64>() < MIN_PHASED_COST;
-        RepairStrategy {
-            restarted_lanes: choices.filter(|&(_, lanes)| lanes != 0 && self.has_routes && !is_small).collect(),
-            is_small,
+        let mut strategy = RepairStrategy::default();
+        if self.lane_costs.values().flatten().map(|&cost| u64::from(cost)).sum::<u64>() < MIN_PHASED_COST {
+            return strategy;
         }
+        for (&block, costs) in &self.lane_costs {
+            let restarted = if self.has_routes { choose_restarted_lanes(costs) } else { 0 };
+            strategy.restarted_lanes.extend((restarted != 0).then_some((block, restarted)));
+            let repaired_costs = (0..).zip(costs).filter(|(lane, _)| restarted >> lane & 1 == 0);
+            let repaired_cost: u32 = repaired_costs.map(|(_, &cost)| u32::from(cost)).sum();
+            strategy
+                .phased_blocks
+                .extend((self.has_empty_block || repaired_cost >= MIN_PHASED_BLOCK_COST).then_some(block));
+        }
+        strategy
     }
 }
 
 impl RepairStrategy {
-    /// The phase in which each group starts.
-    pub fn first_phase(&self) -> usize {
-        if self.is_small { super::ShardRun::PHASE_COUNT - 1 } else { 0 }
+    pub(super) fn is_phased(&self, block: usize) -> bool {
+        self.phased_blocks.contains(&block)
     }
 
     /// The number of classes that start from empty tables.

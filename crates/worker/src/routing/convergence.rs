@@ -184,8 +184,7 @@ impl ViewConvergence {
         (plan, Scope::AllBlocks(initial_state))
     }
 
-    fn start_run(&mut self, (mut plan, scope): (ShardPlan, Scope), strategy: RepairStrategy, view: &View) -> Stage {
-        self.groups.first_phase = strategy.first_phase();
+    fn start_run((mut plan, scope): (ShardPlan, Scope), strategy: RepairStrategy, view: &View) -> Stage {
         plan.set_strategy(strategy);
         match scope {
             Scope::Workload(workload) => {
@@ -243,7 +242,7 @@ impl ViewConvergence {
             Stage::Estimating(plan, scope, position)
                 if let Some(strategy) = self.agreement.poll_strategy((&position, view.header), sessions) =>
             {
-                self.start_run((plan, scope), strategy, view)
+                Self::start_run((plan, scope), strategy, view)
             }
             Stage::Synchronizing { plan, initial_state } if self.peer_bases.len() == view.plane_peers.len() => {
                 let peer_bases = std::mem::take(&mut self.peer_bases);

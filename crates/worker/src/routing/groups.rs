@@ -49,8 +49,6 @@ struct Group {
 #[derive(Default)]
 pub(super) struct Groups {
     pub(super) hosts: HostGraph,
-    /// The phase in which each group starts.
-    pub(super) first_phase: usize,
     inboxes: BTreeMap<usize, Inbox>,
     groups: BTreeMap<usize, Group>,
     opened_count: usize,
@@ -100,7 +98,7 @@ impl Groups {
     ) -> Result<bool, UpdateError> {
         let open_count = run.group_count().min(self.closed_count + self.get_open_limit());
         for index in self.opened_count..open_count {
-            let (phase, position) = (self.first_phase, self.hosts.find_position(index, sessions.local));
+            let (phase, position) = (run.get_first_phase(index), self.hosts.find_position(index, sessions.local));
             let (blocks, credit) = (OpenGroup::new(run, index, phase), Credit::from_units(1));
             self.groups.insert(index, Group { blocks, position, phase, credit, outbox: Vec::new(), is_closed: false });
         }
