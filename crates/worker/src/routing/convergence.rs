@@ -111,6 +111,8 @@ pub(super) struct ViewConvergence {
     agreement: StrategyAgreement,
     groups: Groups,
     checksums: BTreeMap<ShardId, u64>,
+    /// Whether a run has been abandoned since the last stable state.
+    has_abandoned_run: bool,
 }
 
 impl ViewConvergence {
@@ -122,10 +124,16 @@ impl ViewConvergence {
         )
     }
 
+    /// Returns true in the first half of a run, unless one has been abandoned since the last stable state.
+    pub(super) fn can_yield(&self) -> bool {
+        !self.has_abandoned_run && matches!(&self.stage, Stage::Running(run) if self.groups.is_in_first_half(run))
+    }
+
     /// Returns to the first stage, for another view. Returns the blocks that have been closed.
     pub(super) fn abandon_view(&mut self) -> Option<Checkpoint> {
         let (planned, groups) = (self.planned.take(), self.groups.create_successor());
-        match std::mem::replace(self, Self { planned, groups, ..Self::default() }).stage {
+        let has_abandoned_run = self.is_running() || self.has_abandoned_run && !matches!(self.stage, Stage::Ended);
+        match std::mem::replace(self, Self { planned, groups, has_abandoned_run, ..Self::default() }).stage {
             Stage::Running(run) => Some(run.create_checkpoint()),
             Stage::Comparing(shard) => Some(shard.checkpoint().clone()),
             _ => None,

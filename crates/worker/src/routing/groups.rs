@@ -72,6 +72,10 @@ impl Groups {
         MAX_OPEN_GROUP_COUNT - self.backoff.saturating_sub(self.closed_count)
     }
 
+    pub(super) fn is_in_first_half(&self, run: &ShardRun) -> bool {
+        2 * self.closed_count < run.group_count()
+    }
+
     pub(super) fn is_finished(&self, run: &ShardRun) -> bool {
         self.closed_count == run.group_count()
     }

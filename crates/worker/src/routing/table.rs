@@ -28,6 +28,8 @@ pub(super) struct VersionTable {
     view: Option<View>,
     /// The revision of the sessions at which no peer was in a greater view.
     checked_revision: Option<u64>,
+    /// Set if a session with another plane has changed during the run of the current view.
+    is_view_outdated: bool,
     convergence: ViewConvergence,
     /// The last stable state, which may be of an earlier view, epoch or version.
     pub(super) stable: Option<Arc<StableState>>,
@@ -95,6 +97,7 @@ impl VersionTable {
             placement,
             view: None,
             checked_revision: None,
+            is_view_outdated: false,
             convergence: ViewConvergence::default(),
             starts_empty: false,
             convergence_start_time: None,
@@ -119,23 +122,35 @@ impl VersionTable {
         self.stable.as_ref().filter(|state| state.configuration_hash == self.identity.configuration_hash)
     }
 
+    /// Only the loss of a session in the local plane ends a run.
     pub(super) fn handle_peer_change(&mut self, peer: ShardId) {
-        let is_deferred = |view: &View| view.missing_peers.contains(&peer) && self.convergence.is_running();
-        if self.identity.neighbors.contains(&peer) && !self.view.as_ref().is_some_and(is_deferred) {
-            self.leave_view();
+        match self.view.as_ref().filter(|_| self.convergence.is_running()) {
+            Some(view) if !view.plane_peers.contains(&peer) => self.is_view_outdated |= view.peers.contains(&peer),
+            _ if self.identity.neighbors.contains(&peer) => self.leave_view(),
+            _ => {}
         }
     }
 
-    /// A peer that returns during a convergence waits for its end, so one that keeps failing cannot prevent that end.
+    /// A peer that returns during a run waits for its end, so one that keeps failing cannot prevent that end. Only the first
+    /// run since a stable state yields to a peer that is ready, since a return costs less than the rest of a loss and a return.
     fn admit_peers(&mut self, sessions: &PeerSessions) {
-        let mut missing_peers = self.view.iter().flat_map(|view| &view.missing_peers);
-        if !self.convergence.is_running() && missing_peers.any(|&peer| sessions.get_state(peer) != PeerState::Down) {
+        let Some(view) = &self.view else { return };
+        let is_ready = |&peer: &ShardId| {
+            let join = sessions.get_join(peer, self.identity.version);
+            join.is_some_and(|(_, join)| join.configuration_hash == self.identity.configuration_hash)
+        };
+        let has_returned = |&peer: &ShardId| sessions.get_state(peer) != PeerState::Down;
+        let must_leave = match self.convergence.is_running() {
+            true => self.convergence.can_yield() && view.missing_plane_peers.iter().any(is_ready),
+            false => self.is_view_outdated || view.missing_peers.iter().any(has_returned),
+        };
+        if must_leave {
             self.leave_view();
         }
     }
 
     fn leave_view(&mut self) {
-        self.view = None;
+        (self.view, self.is_view_outdated) = (None, false);
         if let Some(checkpoint) = self.convergence.abandon_view() {
             checkpoint.prepend_to(&mut self.checkpoints);
         }
@@ -158,7 +173,10 @@ impl VersionTable {
         self.admit_peers(sessions);
         let is_checked =
             self.checked_revision.replace(sessions.revision) == Some(sessions.revision) && self.view.is_some();
-        if !is_checked && let Some(view) = View::select_next(&self.identity, self.view.as_ref(), sessions) {
+        if !is_checked
+            && let Some(view) =
+                View::select_next(&self.identity, (self.view.as_ref(), self.convergence.is_running()), sessions)
+        {
             view.send_joins(&self.identity, sessions);
             self.leave_view();
             self.view = Some(view);
@@ -205,7 +223,7 @@ impl VersionTable {
                     totals,
                     convergence_time,
                 }));
-                (self.checkpoints, self.starts_empty) = (Vec::new(), false);
+                (self.checkpoints, self.starts_empty, self.checked_revision) = (Vec::new(), false, None);
             }
             Err(error) => {
                 tracing::error!(%error, version, "refused an update: recomputing the table");

@@ -37,16 +37,19 @@ pub(super) struct View {
 }
 
 impl View {
-    /// Returns the view to enter, if there is a greater one than `current` or there is no current one.
+    /// Returns the view to enter, if there is a greater one than `current` or there is no current one. While the local
+    /// plane `is_running` in `current`, it follows no other plane, so that a fault there discards no work here.
     pub(super) fn select_next(
         table: &TableIdentity,
-        current: Option<&Self>,
+        (current, is_running): (Option<&Self>, bool),
         sessions: &mut PeerSessions,
     ) -> Option<Self> {
         let neighbors = || table.neighbors.iter().copied();
         // A missing peer that returns does not end the current view: see `VersionTable::admit_peers`.
         let best = neighbors()
-            .filter(|peer| current.is_none_or(|current| current.peers.contains(peer)))
+            .filter(|peer| {
+                current.is_none_or(|view| if is_running { &view.plane_peers } else { &view.peers }.contains(peer))
+            })
             .filter_map(|peer| sessions.get_join(peer, table.version).map(|(view, join)| (view, join, peer)))
             .filter(|(_, join, _)| join.configuration_hash == table.configuration_hash)
             .max_by_key(|&(view, join, _)| (view, std::cmp::Reverse(join.depth)))
