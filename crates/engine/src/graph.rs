@@ -76,7 +76,7 @@ impl Graph {
         Self::build_full(model, schedule, Arc::default())
     }
 
-    /// Returns this full graph of `old` as one of `model`, unless the topologies, the layouts, the usable arcs or many
+    /// Returns this graph of `old` as one of `model`, unless the topologies, the layouts, the usable arcs or many
     /// extensions differ.
     pub(crate) fn apply_extensions(&self, old: &Model, model: &Model) -> Option<Self> {
         let (network, replaced_arcs) = (model.network(), model.extensions.find_replaced_arcs(&old.extensions));
@@ -96,7 +96,10 @@ impl Graph {
             if is_closed || count > network.arc_count() / MAX_RELOADED_FRACTION {
                 return None;
             }
-            if let Some(edge) = graph.incoming.reload_edge(model, self.get_node(network.get_receiver(arc)), arc) {
+            let receiver = network.get_receiver(arc);
+            if let Some(edge) = graph.incoming.reload_edge(model, self.get_path_node(receiver), arc)
+                && self.find_hosted_node(receiver).is_some()
+            {
                 graph.outgoing.reload_edge(model, edge.node, arc);
                 graph.prefilters.reload_edge(
                     model,

@@ -1,8 +1,9 @@
 //! The results of earlier runs, which later ones continue from.
 
+use super::ShardId;
 use super::border::Border;
+use super::context::Context;
 use super::stored_block::{StoredBlock, StoredLane};
-use super::{ShardId, ShardSetup};
 use metaroute_network::{ArcId, DestinationId, Network};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -48,8 +49,7 @@ impl FromIterator<[ShardId; 2]> for MissingSessions {
 #[derive(Clone)]
 pub struct Checkpoint {
     pub(super) id: CheckpointId,
-    pub(super) setup: Arc<ShardSetup>,
-    pub(super) missing_sessions: MissingSessions,
+    pub(super) context: Arc<Context>,
     pub(super) blocks: Vec<Option<Arc<StoredBlock>>>,
 }
 
@@ -59,12 +59,12 @@ impl Checkpoint {
     }
 
     pub fn missing_sessions(&self) -> &MissingSessions {
-        &self.missing_sessions
+        &self.context.missing_sessions
     }
 
     /// Adds this to the front of `checkpoints`, and releases the blocks that it replaces.
     pub fn prepend_to(self, checkpoints: &mut Vec<Self>) {
-        for older in checkpoints.iter_mut().filter(|older| Arc::ptr_eq(&older.setup, &self.setup)) {
+        for older in checkpoints.iter_mut().filter(|older| Arc::ptr_eq(&older.context.setup, &self.context.setup)) {
             older.blocks.iter_mut().zip(&self.blocks).for_each(|(old, new)| drop(old.take_if(|_| new.is_some())));
         }
         checkpoints.insert(0, self);
@@ -75,7 +75,7 @@ impl Checkpoint {
     /// Returns the routes to `destination` of the checkpoint's network, if it has their block.
     #[inline]
     pub(super) fn find_routes(&self, destination: DestinationId) -> Option<StoredLane<'_>> {
-        let (block, lane) = self.setup.find_position(destination)?;
+        let (block, lane) = self.context.setup.find_position(destination)?;
         Some(StoredLane { block: self.blocks[block].as_ref()?, lane })
     }
 }

@@ -27,10 +27,17 @@ pub(super) struct Context {
 }
 
 impl Context {
-    pub(super) fn new(setup: Arc<ShardSetup>, missing_sessions: MissingSessions) -> Self {
+    /// `previous` only saves time.
+    pub(super) fn new(setup: Arc<ShardSetup>, missing_sessions: MissingSessions, previous: Option<&Self>) -> Self {
         let (model, border, network) = (&*setup.model, &*setup.border, setup.model.network());
         let is_cut = |arc| missing_sessions.contains_arc(network, &border.owners, arc);
-        let graph = Graph::new_partial(model, &setup.schedule, |router| border.hops.get_hop(router).is_hosted, is_cut);
+        let has_same_nodes = |old: &&Self| {
+            Arc::ptr_eq(&old.setup.border, &setup.border) && Arc::ptr_eq(&old.setup.schedule, &setup.schedule)
+        };
+        let similar = previous.filter(has_same_nodes).filter(|old| old.missing_sessions == missing_sessions);
+        let graph = similar.and_then(|old| old.graph.apply_extensions(old.model(), model)).unwrap_or_else(|| {
+            Graph::new_partial(model, &setup.schedule, |router| border.hops.get_hop(router).is_hosted, is_cut)
+        });
         let get_phase = |export: &Advertiser| graph.properties[graph.get_node(export.router) as usize].phases.deferred;
         let (mut edges, export_phases) = (Vec::new(), border.exports.iter().map(get_phase).collect());
         for &router in &graph.format.routers {

@@ -12,7 +12,7 @@ use metaroute_network::{DestinationId, RouterId};
 impl Shard {
     /// Returns, for each of `routers`, which must be local, its entry for each of `destinations`.
     pub fn list_fib_entries(&self, routers: &[RouterId], destinations: &[DestinationId]) -> Vec<Vec<FibEntry>> {
-        let (context, pool) = (&*self.context, Pool::default());
+        let (context, pool) = (&*self.checkpoint.context, Pool::default());
         let (model, graph, bundles) = (context.model(), &context.graph, &context.graph.format.bundles);
         let list_selections = |&router| destinations.iter().map(|&id| self.get_selection(router, id).into()).collect();
         let mut entries: Vec<Vec<FibEntry>> = routers.iter().map(list_selections).collect();

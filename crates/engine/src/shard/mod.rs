@@ -57,9 +57,7 @@ pub use strategy::{RepairCosts, RepairStrategy};
 
 use crate::Selection;
 use crate::table::PROHIBITED_SLOT;
-use context::Context;
 use metaroute_network::{DestinationId, RouterId};
-use std::sync::Arc;
 
 metaroute_network::define_id! {
     /// Identifies the routers that one worker hosts in one plane.
@@ -68,7 +66,6 @@ metaroute_network::define_id! {
 
 /// The stable routes of the routers of one worker. A successor shares the blocks that stay the same.
 pub struct Shard {
-    context: Arc<Context>,
     /// Has every block.
     checkpoint: Checkpoint,
     audit: ShardAudit,
@@ -86,12 +83,12 @@ impl Shard {
 
     /// Whether `destination` is in the plane of this shard.
     pub fn has_destination(&self, destination: DestinationId) -> bool {
-        self.context.setup.classes.get_class(destination).is_some()
+        self.checkpoint.context.setup.classes.get_class(destination).is_some()
     }
 
     /// Returns the selection of a local router.
     pub fn get_selection(&self, router: RouterId, destination: DestinationId) -> Selection {
         let slot = self.checkpoint.find_routes(destination).map_or(PROHIBITED_SLOT, |routes| routes.get_slot(router));
-        Selection::from_slot(self.context.model().network(), router, slot)
+        Selection::from_slot(self.checkpoint.context.model().network(), router, slot)
     }
 }

@@ -68,15 +68,15 @@ impl ShardPlan {
     ) -> Self {
         let setup = setup.resolve_dependencies(&missing_sessions);
         let mut bases = (0..setup.order.block_count()).map(|_| None).collect_vec();
-        let (context, pool) = (Arc::new(Context::new(setup.clone(), missing_sessions)), Pool::default());
-        for checkpoint in
-            checkpoints.into_iter().sorted_by_key(|checkpoint| checkpoint.missing_sessions != context.missing_sessions)
-        {
+        let checkpoints = checkpoints.into_iter().sorted_by_key(|old| old.context.missing_sessions != missing_sessions);
+        let previous = checkpoints.as_slice().first().map(|checkpoint| &*checkpoint.context);
+        let (context, pool) = (Arc::new(Context::new(setup.clone(), missing_sessions, previous)), Pool::default());
+        for checkpoint in checkpoints {
             let is_needed = bases.iter().any(Option::is_none);
             let Some(transition) = is_needed.then(|| Transition::new(checkpoint, &context)).flatten() else {
                 continue;
             };
-            let was_connected = checkpoint.missing_sessions.list_connected(&setup.border);
+            let was_connected = checkpoint.context.missing_sessions.list_connected(&setup.border);
             let is_valid = |routes: &StoredLane| routes.get_findings().violations.is_empty();
             // A class continues from the routes of its first destination, and has none if that is new.
             let find_source =
@@ -86,7 +86,8 @@ impl ShardPlan {
                 };
             bases.par_iter_mut().enumerate().filter(|(_, base)| base.is_none()).for_each(|(block, base)| {
                 let sources: Option<Vec<_>> = setup.order.get_classes(block).iter().map(find_source).collect();
-                let routes = sources.map(|sources| StoredBlock::gather_lanes(&checkpoint.setup.border, &sources));
+                let routes =
+                    sources.map(|sources| StoredBlock::gather_lanes(&checkpoint.context.setup.border, &sources));
                 *base = routes.map(|routes| transition.prepare_block(block, routes, &pool)).map(|(routes, seeds)| {
                     BlockBase {
                         seeds,

@@ -18,16 +18,17 @@ pub(super) fn count_route_changes(
 ) -> u64 {
     let (setup, hosted) = (&*context.setup, &context.graph.format.routers);
     let has_same_routes = |old: &Checkpoint| {
-        Arc::ptr_eq(&old.setup.order, &setup.order)
+        Arc::ptr_eq(&old.context.setup.order, &setup.order)
             && old.blocks[index].as_deref().is_some_and(|old| std::ptr::eq(old, routes))
     };
     if protocol_counts.unwrap_or_default().iter().all(|&count| count == 0) && previous.is_some_and(has_same_routes) {
         return 0;
     }
-    let previous = previous.map(|old| (old, Translation::new(old.setup.model.network(), setup.model.network())));
+    let previous =
+        previous.map(|old| (old, Translation::new(old.context.setup.model.network(), setup.model.network())));
     let find_old_position = |destination: DestinationId| {
         let (old, translation) = previous.as_ref()?;
-        old.setup.find_position(translation.find_old_destination(destination)?)
+        old.context.setup.find_position(translation.find_old_destination(destination)?)
     };
     let find_old_routes = |position: Option<(usize, usize)>| {
         let ((old, _), (block, lane)) = (previous.as_ref()?, position?);
@@ -40,9 +41,12 @@ pub(super) fn count_route_changes(
     });
     let has_same_destinations = |class| {
         let (old, translation) = previous.as_ref()?;
-        let old_class =
-            old.setup.classes.get_class(translation.find_old_destination(setup.classes.get_destinations(class)[0])?)?;
-        Some(old.setup.classes.get_prefix_hash(old_class) == setup.classes.get_prefix_hash(class))
+        let old_class = old
+            .context
+            .setup
+            .classes
+            .get_class(translation.find_old_destination(setup.classes.get_destinations(class)[0])?)?;
+        Some(old.context.setup.classes.get_prefix_hash(old_class) == setup.classes.get_prefix_hash(class))
     };
     let count_class_changes = |(lane, destinations): (usize, &[DestinationId])| {
         if has_same_destinations(setup.order.get_classes(index)[lane]).unwrap_or(previous.is_none()) {

@@ -230,9 +230,8 @@ impl ShardRun {
 
     /// Returns the blocks of the groups that are closed.
     pub fn create_checkpoint(&self) -> Checkpoint {
-        let (setup, missing_sessions) = (self.plan.context.setup.clone(), self.plan.context.missing_sessions.clone());
         let blocks = self.results.iter().map(|result| Some(result.closed.get()?.routes.clone())).collect();
-        Checkpoint { id: self.id, setup, missing_sessions, blocks }
+        Checkpoint { id: self.id, context: self.plan.context.clone(), blocks }
     }
 
     /// The old routes of a restarted class stay in use, so each one whose path differs has changed once.
@@ -255,12 +254,12 @@ impl ShardRun {
         let (context, results) = (self.plan.context.clone(), (0..self.results.len()).map(get_result).collect_vec());
         let (model, border) = (context.model(), context.border());
         let previous = previous.map(Shard::checkpoint).filter(|old| {
-            old.setup.plane == context.setup.plane
-                && old.setup.has_border(model.network(), &border.owners, border.local)
+            old.context.setup.plane == context.setup.plane
+                && old.context.setup.has_border(model.network(), &border.owners, border.local)
         });
         let count_changes = |(index, closed): (usize, &&ClosedBlock)| {
             let continues_from = |old: &Checkpoint| {
-                old.setup.model.compiled_policy() == model.compiled_policy()
+                old.context.setup.model.compiled_policy() == model.compiled_policy()
                     && self.plan.bases[index].as_ref().is_some_and(|base| base.checkpoint_id == old.id)
             };
             let protocol_counts =
@@ -276,7 +275,7 @@ impl ShardRun {
         let findings = results.iter().map(|closed| &closed.routes.findings);
         let checksums = self.checksums.lock().expect("no thread panics with the lock");
         let audit = ShardAudit::new(&context, findings, [&*checksums].into_iter(), route_change_count);
-        Shard { checkpoint: self.create_checkpoint(), context, audit }
+        Shard { checkpoint: self.create_checkpoint(), audit }
     }
 }
 

@@ -62,7 +62,7 @@ impl Shard {
 
     /// Audits as [`Self::run_audit`] does, and recomputes the weights of `scrub_count` blocks.
     pub fn scrub_blocks(&self, scrub_count: usize) -> ShardAudit {
-        let (context, open_blocks, auditors) = (&*self.context, Pool::default(), Pool::default());
+        let (context, open_blocks, auditors) = (&*self.checkpoint.context, Pool::default(), Pool::default());
         let blocks = self.checkpoint.blocks.iter().flatten().collect_vec();
         // Each stable state prefers other blocks among those of one age.
         let get_priority = |&index: &usize| {
@@ -149,7 +149,7 @@ mod tests {
         network.apply(&Event::Withdraw { prefix: network.get_prefix(DestinationId(0)), router: None }).unwrap();
         let second = converge_shard(&network, Some(&first));
         let (scrubbed, (changed, _)) =
-            (list_scrubbed_blocks(&second), second.context.setup.find_position(DestinationId(0)).unwrap());
+            (list_scrubbed_blocks(&second), second.checkpoint.context.setup.find_position(DestinationId(0)).unwrap());
         assert_eq!(scrubbed.len(), MIN_SCRUB_COUNT);
         assert!(scrubbed.into_iter().chain(list_scrubbed_blocks(&second)).contains(&changed));
         assert_eq!(scrub_in_turn(&second), second.checkpoint.blocks.len());

@@ -57,13 +57,13 @@ pub(super) struct Seeds {
 impl<'a> Transition<'a> {
     /// Returns `None` if the plane differs, a router has moved to another shard, or the policy differs too much.
     pub(super) fn new(checkpoint: &'a Checkpoint, context: &'a Context) -> Option<Self> {
-        let (old, model, border) = (&checkpoint.setup.model, &context.setup.model, context.border());
+        let (old, model, border) = (&checkpoint.context.setup.model, &context.setup.model, context.border());
         let (network, mut difference, mut lost_arcs) = (model.network(), None, Vec::new());
-        (checkpoint.setup.plane == context.setup.plane).then_some(())?;
+        (checkpoint.context.setup.plane == context.setup.plane).then_some(())?;
         let translation = Translation::new(old.network(), network);
         let border_map = match translation.is_identity() {
-            true => checkpoint.setup.has_border(network, &border.owners, border.local).then_some(None)?,
-            false => Some(BorderMap::new(&checkpoint.setup, &context.setup, &translation)?),
+            true => checkpoint.context.setup.has_border(network, &border.owners, border.local).then_some(None)?,
+            false => Some(BorderMap::new(&checkpoint.context.setup, &context.setup, &translation)?),
         };
         if !Arc::ptr_eq(old, model) {
             let representatives = context.setup.classes.iter().map(|destinations| destinations[0]).collect_vec();
@@ -74,10 +74,10 @@ impl<'a> Transition<'a> {
             difference = Some(Difference::new(old, model, &translation, &representatives).filter(is_repairable)?);
         }
         let mut returned_arc_count = 0;
-        if checkpoint.missing_sessions != context.missing_sessions {
+        if checkpoint.context.missing_sessions != context.missing_sessions {
             for hop in &border.hops.routers {
                 for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(hop.router)) {
-                    let sessions = [&checkpoint.missing_sessions, &context.missing_sessions];
+                    let sessions = [&checkpoint.context.missing_sessions, &context.missing_sessions];
                     match sessions.map(|missing| missing.contains_arc(network, &border.owners, arc)) {
                         [false, true] => lost_arcs.push((hop.router, slot)),
                         [true, false] => returned_arc_count += u64::from(hop.is_hosted),
@@ -91,7 +91,7 @@ impl<'a> Transition<'a> {
         let refiltered_arcs = (hosted_arcs.map(|arc| arc.reverse()))
             .filter(|&arc| {
                 let was_unfiltered =
-                    translation.find_old_arc(arc).is_some_and(|old| checkpoint.setup.is_unfiltered(old));
+                    translation.find_old_arc(arc).is_some_and(|old| checkpoint.context.setup.is_unfiltered(old));
                 was_unfiltered != context.setup.is_unfiltered(arc)
                     || unlinked_routers.contains(&network.get_sender(arc))
             })
