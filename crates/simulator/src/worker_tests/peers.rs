@@ -121,6 +121,32 @@ fn a_worker_that_keeps_crashing_does_not_keep_the_others_from_converging() {
 }
 
 #[test]
+fn a_plane_repeats_no_update_when_a_session_between_planes_fails() {
+    let count_update_bytes = |failure_count| {
+        let mut cluster = Cluster::with_planes(0, (load_policy("rasmark"), create_network(80, 60)), 8, 2);
+        cluster.run_seconds(2);
+        for channel in (1..=4).flat_map(|sender| (1..=4).map(move |receiver| (sender, receiver))) {
+            cluster.message_durations.insert(channel, Duration::from_millis(100));
+        }
+        let (network, initial_count) = (cluster.leader.get_intent().network, cluster.update_byte_count);
+        cluster.withdraw_prefix(Plane { index: 0, count: 2 }.list_destinations(&network)[0].0);
+        (1..=8).map(WorkerId).for_each(|worker| cluster.send_directive(worker));
+        while cluster.update_byte_count == initial_count {
+            cluster.run_for(Duration::from_millis(10));
+        }
+        for _ in 0..failure_count {
+            cluster.send_input(WorkerId(1), Input::PeerUnreachable(WorkerId(5)));
+            cluster.run_for(Duration::from_millis(1_200));
+        }
+        cluster.run_seconds(30);
+        cluster.message_durations.clear();
+        cluster.assert_converged();
+        cluster.update_byte_count - initial_count
+    };
+    assert_eq!(count_update_bytes(5), count_update_bytes(0));
+}
+
+#[test]
 fn a_one_way_cut_takes_the_links_down_on_both_ends() {
     let mut cluster = Cluster::start_converged();
     let neighbor = cluster.find_neighbor(WorkerId(1));
