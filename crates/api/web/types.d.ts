@@ -32,6 +32,8 @@ type NodeStatus = {
   is_leader: boolean;
   version: number | null;
   routers: string[];
+  router_count: number;
+  plane: number | null;
   error: string | null;
 };
 type RolloutStatus = {

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
-use metaroute_network::RouterId;
+use metaroute_network::{Network, RouterId};
 use serde::{Deserialize, Serialize};
 
 use crate::router_assignment::assign_routers;
 use crate::stored_placement::StoredPlacement;
-use crate::{Plane, ShardId, Topology};
+use crate::{NodeStatus, Plane, Roster, ShardId, Topology, WorkerId};
 
 /// Up to this many hosts form one plane. Beyond it, a worker is a host only if there are [`MIN_ROUTERS_PER_HOST`] for each.
 /// The other workers stand by, and run jobs.
@@ -183,6 +183,21 @@ impl Placement {
     pub fn list_routers(&self, shard: ShardId) -> impl Iterator<Item = RouterId> {
         let owners = self.find_plane(shard).into_iter().flat_map(|(_, owners)| owners);
         (0..).map(RouterId).zip(owners).filter(move |&(_, &owner)| owner == shard).map(|(router, _)| router)
+    }
+
+    /// Sets the plane and the routers of each host among `nodes`. The planes take turns to list a router, so that the size of a
+    /// status does not grow with their number.
+    pub fn describe_hosts(&self, network: &Network, roster: &Roster, nodes: &mut BTreeMap<WorkerId, NodeStatus>) {
+        for (&shard, Member { plane, .. }) in &self.members {
+            let Some(node) = roster.get_worker(shard).and_then(|worker| nodes.get_mut(&worker)) else { continue };
+            node.plane = Some(plane.index);
+            for router in self.list_routers(shard) {
+                node.router_count += 1;
+                if router.0 % plane.count == plane.index {
+                    node.routers.push(network.get_router_name(router).to_owned());
+                }
+            }
+        }
     }
 
     /// Every shard gets sessions to other planes, so that the loss of a few shards separates no plane.

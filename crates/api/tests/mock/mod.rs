@@ -148,6 +148,7 @@ impl NetworkReader for MockController {
     async fn get_status(&self) -> ApiResult<Status> {
         let create_worker = |number, state, routers: &[&str]| NodeStatus {
             routers: routers.iter().map(|&name| name.to_owned()).collect(),
+            router_count: routers.len(),
             version: Some(7),
             ..NodeStatus::new(&self.config, NodeId::worker(number), state)
         };

@@ -15,7 +15,7 @@ export function showStatus(status) {
       node.id,
       [createBadge(node.state), " ", node.is_leader && createBadge("leader"), " ", node.error],
       node.version,
-      node.role === "worker" && node.routers.length,
+      node.role === "worker" && node.router_count,
     ]);
   nodeTable.showRows(nodes);
 

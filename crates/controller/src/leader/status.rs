@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use metaroute_network::RouterId;
 use metaroute_protocol::{
     Assignment, Host, NodeState, NodeStatus, ProgressUpdate, RolloutStatus, ShardId, Status, TableStatus, Totals,
     WorkerId,
@@ -62,11 +61,7 @@ impl Leader {
     fn get_status(&self) -> Status {
         let mut nodes = BTreeMap::from_iter(self.state.workers.keys().map(|&id| (id, self.describe_worker(id))));
         if let Some(intent) = &self.intent {
-            for (router, &shard) in intent.placement.owners.iter().flat_map(|owners| (0..).map(RouterId).zip(owners)) {
-                if let Some(node) = self.roster.get_worker(shard).and_then(|worker| nodes.get_mut(&worker)) {
-                    node.routers.push(intent.network.get_router_name(router).to_owned());
-                }
-            }
+            intent.placement.describe_hosts(&intent.network, &self.roster, &mut nodes);
         }
         let connectivity = self.get_connectivity();
         let outage = self

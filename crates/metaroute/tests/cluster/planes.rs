@@ -1,6 +1,7 @@
 //! A cluster whose destinations are divided into planes.
 
 use crate::{common::*, fixture::*};
+use itertools::Itertools;
 use std::{collections::HashSet, fs};
 
 #[test]
@@ -17,7 +18,11 @@ fn planes_have_the_routes_of_simulate_and_a_dead_worker_affects_only_its_own() {
     itertools::assert_equal(read_routes().lines(), expected_routes.lines());
 
     let worker = cluster.get_node("worker-1");
-    assert_eq!(worker["routers"], cluster.get_node("worker-3")["routers"]);
+    let (nodes, counterpart) = (cluster.list_nodes(), cluster.get_node("worker-3"));
+    assert_eq!((&worker["plane"], &counterpart["plane"]), (&0.into(), &1.into()));
+    assert_eq!(worker["router_count"], counterpart["router_count"]);
+    let names = Vec::from_iter(nodes.iter().flat_map(|node| node["routers"].as_array().unwrap()));
+    assert!(names.iter().all_unique() && cluster.run_json(0, &[&"status"])["router_count"] == names.len());
     kill_nodes(std::slice::from_ref(&worker));
     wait_until(|| cluster.run_command(&[&"audit", &"--json"]).parse_json()["outage"]["workers"][0] == "worker-1");
     let audit = cluster.run_json(0, &[&"audit", &"--partial"]);

@@ -171,8 +171,12 @@ pub struct NodeStatus {
     pub is_leader: bool,
     /// The version that a host forwards by, or that a standby has stored.
     pub version: Option<u64>,
-    /// The routers placed on a worker, whatever its state.
+    /// The routers placed on a worker, whatever its state. With several planes, each is listed at only one of its workers.
     pub routers: Vec<String>,
+    /// The number of all routers placed on a worker.
+    pub router_count: usize,
+    /// The plane of a host, counted from 0.
+    pub plane: Option<u32>,
     /// A fault that the node reports, such as a full disk.
     pub error: Option<String>,
 }
@@ -192,6 +196,8 @@ impl NodeStatus {
             is_leader: false,
             version: None,
             routers: Vec::new(),
+            router_count: 0,
+            plane: None,
             error: None,
         }
     }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use metaroute_api::{
     ApiError, ApiResult, NetworkReader, async_trait, format_routes, parse_routes_request, to_audit_report,
 };
-use metaroute_network::RouterId;
 use metaroute_policy::Sources;
 use metaroute_protocol::{
     AuditReport, AuditRequest, Blob, Identity, LocalReport, NodeState, NodeStatus, Placement, Query, ReadError,
@@ -60,7 +59,7 @@ impl Reader {
             (status.is_quiescent, status.converged, status.outage) = (true, outage.is_empty(), outage);
         }
         if let Some(active) = state.get_active() {
-            let placement: Placement = blobs.decode(active.placement)?;
+            let placement = blobs.decode_arc::<Placement>(active.placement)?;
             let network = self.caches.networks.load_network(&active.network, &blobs)?;
             let roster = state.roster.clone().unwrap_or_default();
             if !roster.addresses.contains_key(&WorkerId(self.id.number)) {
@@ -78,11 +77,7 @@ impl Reader {
                     );
                 }
             }
-            for (router, shard) in placement.owners.into_iter().flat_map(|owners| (0..).map(RouterId).zip(owners)) {
-                if let Some(node) = roster.get_worker(shard).and_then(|worker| nodes.get_mut(&worker)) {
-                    node.routers.push(network.get_router_name(router).to_owned());
-                }
-            }
+            placement.describe_hosts(&network, &roster, &mut nodes);
             (status.committed_version, status.deployed_version) =
                 (active.version, state.deployed_version.min(active.version));
             status.policy_name = blobs.decode_arc::<Sources>(active.sources)?.find_policy_name().unwrap_or_default();

@@ -121,7 +121,7 @@ fn render_nodes(status: &Status) -> String {
             node.id.to_string(),
             node.state.to_string(),
             format_optional(node.version),
-            format_optional((node.role == Role::Worker).then_some(node.routers.len())),
+            format_optional((node.role == Role::Worker).then_some(node.router_count)),
             node.address.clone(),
             format_optional(node.pid),
             node.is_leader.then_some("leader").into_iter().chain(node.error.as_deref()).join("; "),

@@ -74,7 +74,7 @@ impl AddArguments {
             launcher.check_processes()?;
             let nodes = client.get_status()?.nodes;
             if let Some(worker) = nodes.iter().find(|node| node.id == id && node.state == NodeState::Up) {
-                return Ok(worker.routers.len());
+                return Ok(worker.router_count);
             }
             if client.get_timer().get_remaining_time().is_zero() {
                 break;
