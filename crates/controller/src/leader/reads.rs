@@ -144,6 +144,8 @@ impl Leader {
         let has_routes = |table: &Option<&TableStatus>| table.is_some_and(|table| table.has_routes);
         let is_overdue = self.now >= *read.start_time.get_or_insert(self.now) + RETURN_TIMEOUT;
         if is_overdue && read.query.accepts_previous_state() && serving.values().any(has_routes) {
+            // The components that have answered need no second request, which would wait as long again.
+            read.request.take_if(|((shard, _), ..)| serving.get(shard).is_some_and(|table| !has_routes(table)));
             serving.retain(|_, table| has_routes(table));
         }
         let is_any_recovering = || self.list_hosts().iter().any(|worker| worker.state == NodeState::Recovering);
