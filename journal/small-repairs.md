@@ -41,3 +41,7 @@ The last change has a cost: a wrong derivation would now affect the dry run and 
   job has measured them. Their steal time since the boot names only half of them: without the 8 or 24 machines with the most, the slowest host would have had a factor of 2.7 instead of 3.1.
 - **Keeping the routes of a plane when a router changes its shard.** The new shard starts empty, and that alone costs what the return of a worker does: 3.1 s, against 3.5 s for the whole plane.
   Planes already confine the move to one part in 32.
+
+## On separate machines
+
+The question: what do these changes gain where page faults and wake-ups are expensive, and how long do a machine's return and a restart of all nodes take?
