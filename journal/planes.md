@@ -52,3 +52,34 @@ Seconds from the first update until half of the hosts and the last had converged
 Planes have four shards. Two would be faster again, but a failure would then affect half of the routers.
 
 The 1.4 s that every host had routed for a small edit were no routing: the comparison of two models' prefix lists compiled the sources.
+
+## Faults
+
+A view is common to all planes, so at first any plane's fault ended the runs of all. Worse, a host that had finished admitted a returning worker at once, which
+defeated the rule that protects a run from a worker that keeps crashing. A plane now follows only its own members into a new view until its run has ended.
+
+The status had listed each router at each of its 32 workers: 640,000 names. Each is now listed at one.
+
+## Where the time goes
+
+The second run on 136 machines, with the [cheaper repairs](small-repairs.md) and the prepare beside the dry run. The method is that of [the earlier runs](whole-target-runs.md).
+The digest of the first rollout equals that of `simulate` in 0.6.0. The shares are the workers' means until 90% had finished, and computing includes background rechecks.
+
+| seconds | one plane | **32 planes** | limit | converged: half; 90%; last | computing | kernel | waiting | why the last was last |
+|---|--:|--:|--:|---|--:|--:|--:|---|
+| first rollout | 50 | **52** (38 in the first run) | 10 | 41.5; 42.9; 46.5 | 19% | 14% | 63% | one slow machine built its table 8 s after the median, and its plane then took twice as long |
+| its convergence, from the first update | 17, with handshakes | **9.7** | 0.75 | 4.7; 6.0; 9.7 | | | | the same machine |
+| one edit: the median of 10; the worst | 7.4 | **1.6; 3.0** | 0.3 | 1.6; 1.9; 2.6, for the worst | 19% | 10% | 66% | a slow machine routed for 0.83 s, the mean for 0.29 |
+| 20 rollouts | 36 | **16.4** | 3.5 | 12.9; 14.5; 15.0 | 26% | 10% | 60% | the busiest routed for 3.6 s, the mean for 1.8 |
+| a backbone link fails; returns | 1.9; 2.6 | **0.59; 0.57** | 0.2 | 0.44; 0.46; 0.55 | | | | a slow machine built its graph in 0.3 s, the median in 0.05 |
+| a host is killed, until `audit --partial` | | **5.1** | | 4.1, its plane alone | | | | |
+| it starts again, until a complete `audit` | | **11.2** | 2 | 4.9; 4.9; 9.9 | 8% | 5% | 84% | it compiled for 3.2 s, and its plane converged in 5.0 |
+| all nodes restart, until a complete `audit` | | **24.0** | 5 | 15.7; 17.6; 18.2 | 44% | 14% | 39% | the slowest built its table at 11.3 s, the median at 6.6; the audit's job took 5.8 |
+
+What stands in the way:
+
+- **The first rollout** spends 16 s in the client and the leader, and 8 in the transfer. The model and the classes take 4 s beside the dry run. After the commit, 5.3 s pass in which the
+  leader sends 182 MB and the workers are idle.
+- **One edit** reaches the workers after 0.45 to 0.75 s, and the client waits 0.25 to 0.4 s after the commit. Building the table, the vote and a run without work take 0.2 to 0.35 s.
+- **20 rollouts** are proposed after 8.5 s. Their convergence restarts most classes, and takes 3.5 s in the median plane.
+- **Slow machines.** The slowest plane takes 1.6 to 2.7 times as long as the median. Nothing moves work away from a host that is less than four times slower.

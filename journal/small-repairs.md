@@ -45,3 +45,12 @@ The last change has a cost: a wrong derivation would now affect the dry run and 
 ## On separate machines
 
 The question: what do these changes gain where page faults and wake-ups are expensive, and how long do a machine's return and a restart of all nodes take?
+
+One run on 136 machines, with 32 planes. Seconds from the first update until half of the hosts and the last had converged, and the mean host's routing time. The earlier
+figures are from the first run of [planes](planes.md), on other machines, and the changes were not measured separately.
+
+| | before: half; last | routing | after: half; last | routing |
+|---|--:|--:|--:|--:|
+| a prepend toward a customer | 0.76; 1.6 | 0.42 | 0.51; 1.3 | 0.24 |
+| a prepend of a customer's own prefixes | 0.74; 2.5 | 0.35 | 0.57; 1.5 | 0.29 |
+| a MED that changes no route | | 0.07 | 0.01; 0.2 | 0.05 |
