@@ -10,6 +10,9 @@ use metaroute_policy::ir::{Predicate, RuleList, Shared, Statement, Update, compu
 
 /// A statement with more rules than this runs them from [`RuleLists`].
 const MAX_INLINE_RULE_COUNT: usize = 4;
+/// A block visits each list of a step, even one without an active rule. So a step with more lists joins its short ones, although
+/// other links then cannot share them.
+const MAX_UNJOINED_LIST_COUNT: usize = 16;
 
 /// Where a statement runs.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -141,10 +144,13 @@ impl<'a> Lowering<'a> {
             self.has_masked_operand |= target.operand.is_some();
             // No rule uses the operand, so that links share the list whatever their operands.
             let target = Target { operand: target.operand.and(Some(u64::MAX)), ..target };
-            return vec![Step::Rules {
-                lists: lists.iter().map(|list| self.lower_list(list, target)).collect(),
-                otherwise,
-            }];
+            let is_joined =
+                |list: &RuleList| lists.len() > MAX_UNJOINED_LIST_COUNT && list.len() <= MAX_INLINE_RULE_COUNT;
+            let ids = lists.chunk_by(|left, right| is_joined(left) && is_joined(right)).map(|run| match run {
+                [list] => self.lower_list(list, target),
+                _ => self.lower_list(&Shared::new(run.iter().flat_map(|list| list.iter().cloned()).collect()), target),
+            });
+            return vec![Step::Rules { lists: ids.collect(), otherwise }];
         }
         let is_first_match = otherwise.is_some();
         lists.iter().flat_map(|list| list.iter()).rfold(otherwise.unwrap_or_default(), |rest, rule| {

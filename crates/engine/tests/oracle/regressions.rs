@@ -105,6 +105,21 @@ fn large_map_runs_on_links_with_distinct_steps() {
 }
 
 #[test]
+fn rules_of_a_link_that_are_spread_over_a_long_chain_keep_their_order() {
+    // Each router has a few rules in each chunk of the chain, and several for most prefixes.
+    let arms = (0..30_000).map(|index| {
+        let name = ["a", "b", "c", "d"].get(index % 301).unwrap_or(&"other");
+        format!("if router.name == {name:?} and prefix in [10.{}.0.0/16] then add {}", index % 41, index % 13 + 1)
+    });
+    let chain = arms.format(" else ");
+    let source = format!("policy spread = distance(max = 99) {{ originate 0 extend {chain} else add 5 }}");
+    let rows = (0..48).map(|index| format!("10.{index}.0.0/16,d")).format("\n");
+    let (links, destinations) = ("router,neighbor\na,b\nb,c\nc,d\na,c\nb,d", format!("prefix,router\n{rows}"));
+    let network = Network::from_csv("name\na\nb\nc\nd", links, &destinations).unwrap();
+    assert_stable_state(&converge_simulation(&Arc::new(compile_policy(&source)), &network));
+}
+
+#[test]
 fn large_condition_runs_on_links_with_distinct_values() {
     let source = format!(
         "attribute link.delay_us: 0..500_000
