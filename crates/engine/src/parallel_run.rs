@@ -7,7 +7,6 @@ use crate::graph::Graph;
 use crate::recheck::recheck_table;
 use crate::simd::Word;
 use crate::table::{FIRST_ARC_SLOT, Findings};
-use crate::ties::Ties;
 use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Table, Totals};
 use itertools::Itertools;
 use metaroute_network::ArcId;
@@ -250,9 +249,6 @@ impl<'a> ParallelRun<'a> {
     /// was compiled on another node.
     fn save_tables(&self, block: &mut Block, sample_index: Option<usize>) -> Vec<Table> {
         let mut tables = block.save_tables(self.model, self.graph, sample_index.is_none());
-        let mut sets = vec![Ties::default(); tables.len()];
-        Ties::apply_updates(&mut sets, &block.list_ties(self.model, self.graph));
-        tables.iter_mut().zip(sets).for_each(|(table, ties)| table.ties = ties);
         let rule_count = self.model.bound.translator.rule_count() + 1;
         let sample_interval = rule_count.div_ceil(RECHECK_RULE_COUNT);
         if sample_index.is_some_and(|index| index < MIN_RECHECK_SAMPLE_COUNT || index % sample_interval == 0)

@@ -257,6 +257,7 @@ impl Table {
     }
 
     /// Returns the arcs for which [`Self::is_tie`] holds.
+    #[inline]
     pub fn list_ties(&self) -> impl Iterator<Item = ArcId> {
         self.ties.list_bits().map(|bit| self.format.bundles.get_arc(bit))
     }

@@ -74,6 +74,7 @@ impl Bundles {
         self.bits.get(arc.index()).copied().filter(|&bit| bit != NO_BIT)
     }
 
+    #[inline]
     pub(crate) fn get_arc(&self, bit: u32) -> ArcId {
         self.arcs[bit as usize]
     }
@@ -109,6 +110,19 @@ impl Ties {
             words[bit as usize / 64] |= 1 << (bit % 64);
         }
         Self::from_words(words)
+    }
+
+    /// Returns the set of each of the first `lane_count` lanes. Each of `bits` is below `bit_count`, and comes with its lanes.
+    pub(crate) fn from_lanes(
+        lane_count: usize,
+        bit_count: usize,
+        bits: impl Iterator<Item = (u32, LaneMask)>,
+    ) -> Vec<Self> {
+        let mut rows = vec![[0u64; LANE_COUNT]; bit_count.div_ceil(64)];
+        for (bit, lanes) in bits {
+            iterate_lanes(lanes).for_each(|lane| rows[bit as usize / 64][lane] |= 1 << (bit % 64));
+        }
+        (0..lane_count).map(|lane| Self::from_words(rows.iter().map(|row| row[lane]).collect())).collect()
     }
 
     fn from_words(mut words: Vec<u64>) -> Self {
@@ -153,6 +167,7 @@ impl Ties {
         None
     }
 
+    #[inline]
     pub(crate) fn list_bits(&self) -> impl Iterator<Item = u32> {
         (0..).zip(&*self.0).flat_map(|(index, &word)| list_word_bits(word, index))
     }

@@ -71,6 +71,15 @@ struct Fork {
     endpoints: Range<u32>,
 }
 
+/// One edge of a router, in a forest that has branches.
+#[derive(Clone, Copy)]
+struct Step {
+    router: RouterId,
+    edge: Edge,
+    /// Whether an earlier step has the same router.
+    is_tie: bool,
+}
+
 fn get_items<'a, T>(items: &'a [T], range: &Range<u32>) -> &'a [T] {
     &items[range.start as usize..range.end as usize]
 }
@@ -97,6 +106,10 @@ pub(crate) struct PathForest {
     /// By router. Empty unless the loaded forwarding has `multipath`.
     forks: Vec<Fork>,
     tie_edges: Vec<Edge>,
+    /// Whether `forks` has the edges of every router.
+    has_all_ties: bool,
+    /// The edges of the routers of `order`, so that a fold has no loop whose length is hard to predict.
+    steps: Vec<Step>,
     /// Sorted sets of values of `endpoints`.
     endpoint_sets: Vec<RouterId>,
 }
@@ -118,6 +131,8 @@ impl PathForest {
             is_decoded: false,
             forks: Vec::new(),
             tie_edges: Vec::new(),
+            has_all_ties: false,
+            steps: Vec::new(),
             endpoint_sets: Vec::new(),
         }
     }
@@ -127,8 +142,11 @@ impl PathForest {
         self.forks.resize(if forwarding.is_multipath() { self.endpoints.len() } else { 0 }, Fork::default());
         self.tie_edges.clear();
         self.endpoint_sets.clear();
+        self.steps.clear();
+        self.has_all_ties = false;
         if routers.len() == self.endpoints.len() && !forwarding.tables.is_empty() {
             self.decode_table(forwarding);
+            self.decode_ties(forwarding);
             self.endpoints.fill(NOT_LOADED);
             self.order.clear();
             let routers = std::mem::take(&mut self.order_hint);
@@ -140,8 +158,31 @@ impl PathForest {
         self.is_decoded = false;
         if routers.len() > self.endpoints.len().div_ceil(DECODED_ROUTERS_PER_LOOKUP) && !forwarding.tables.is_empty() {
             self.decode_table(forwarding);
+            self.decode_ties(forwarding);
         }
         self.add_paths(forwarding, routers);
+    }
+
+    /// Loads the paths of all routers.
+    pub(super) fn load_all_paths(&mut self, forwarding: &Forwarding) {
+        self.load_paths(forwarding, &self.order_hint.clone());
+    }
+
+    /// Sets the edges of all forks in one pass, if the ties are those of one table. `edges` must be decoded.
+    fn decode_ties(&mut self, forwarding: &Forwarding) {
+        let (Some(multipath), [view]) = (forwarding.model.multipath(), &forwarding.tables[..]) else { return };
+        self.has_all_ties = view.changed_ties.is_empty();
+        if self.has_all_ties {
+            self.forks.fill(Fork::default());
+            view.table.list_ties().for_each(|arc| {
+                let (router, end) = (forwarding.network.get_receiver(arc).index(), self.tie_edges.len() as u32);
+                let edges = &mut self.forks[router].edges;
+                if self.edges[router].arc < ORIGINATED && edges.len() + 1 < multipath.max_link_count {
+                    *edges = end - edges.len() as u32..end + 1;
+                    self.tie_edges.push(Edge { arc, sender: forwarding.network.get_sender(arc) });
+                }
+            });
+        }
     }
 
     /// Loads the paths of `routers` too. `forwarding` must be that of the loaded paths.
@@ -174,6 +215,14 @@ impl PathForest {
         let mut stack = Vec::<(RouterId, Range<u32>)>::new();
         for &first in routers {
             let mut router = first;
+            // In the order of the last table, the next hops of most routers precede them.
+            if self.has_all_ties && !self.is_loaded(router) {
+                let mut ties = get_items(&self.tie_edges, &self.forks[router.index()].edges).iter();
+                if self.is_loaded(self.edges[router.index()].sender) && ties.all(|edge| self.is_loaded(edge.sender)) {
+                    self.merge_endpoints(router);
+                    continue;
+                }
+            }
             loop {
                 while !self.is_loaded(router) {
                     let sender = self.load_edges(forwarding, router).sender;
@@ -199,6 +248,10 @@ impl PathForest {
             self.has_route[router.index()] = has_route;
             self.edges[router.index()] = Edge::new(forwarding.network, router, selection);
         }
+        if self.has_all_ties && self.edges[router.index()].arc < ORIGINATED {
+            self.endpoints[router.index()] = NO_MATCH;
+            return self.edges[router.index()];
+        }
         let (edge, start) = (self.edges[router.index()], self.tie_edges.len() as u32);
         if edge.arc < ORIGINATED && forwarding.may_have_ties_at(router) {
             let ties = forwarding.list_hop_arcs(edge.arc);
@@ -211,10 +264,14 @@ impl PathForest {
     }
 
     /// Gives `router` the endpoints of all its next hops, which are complete, and appends it to `order`.
-    #[inline]
+    #[inline(always)]
     fn merge_endpoints(&mut self, router: RouterId) {
         self.order.push(router);
         let (sender, ties) = (self.edges[router.index()].sender, self.forks[router.index()].edges.clone());
+        self.steps.push(Step { router, edge: self.edges[router.index()], is_tie: false });
+        for &edge in get_items(&self.tie_edges, &ties) {
+            self.steps.push(Step { router, edge, is_tie: true });
+        }
         let describe_router = |id: RouterId| (self.endpoints[id.index()], self.forks[id.index()].endpoints.clone());
         let (mut endpoint, mut range) = describe_router(sender);
         let others = get_items(&self.tie_edges, &ties).iter().map(|edge| edge.sender);
@@ -278,7 +335,9 @@ impl PathForest {
     /// Returns the next hop of every router, or the router itself if it has none. `forwarding` must be that of the
     /// loaded paths, and must have a table.
     pub(crate) fn decode_senders(&mut self, forwarding: &Forwarding) -> impl Fn(RouterId) -> RouterId + use<'_> {
-        self.decode_table(forwarding);
+        if !self.is_decoded {
+            self.decode_table(forwarding);
+        }
         let edges = &self.edges[..];
         move |router| edges[router.index()].sender
     }
@@ -409,20 +468,21 @@ impl PathForest {
         extend_value: impl Fn(u64, ArcId, T) -> u64,
     ) -> u64 {
         let (edges, values) = (&self.edges[..], &mut self.values[..self.edges.len()]);
+        let compute_value = |values: &[u64], router, Edge { arc, sender }| match inputs.get(arc.index()) {
+            Some(&input) => extend_value(values[sender.index()], arc, input),
+            None if arc == ORIGINATED => get_initial_value(router),
+            None => 0,
+        };
+        if !self.forks.is_empty() {
+            return self.steps.iter().fold(0, |maximum, &Step { router, edge, is_tie }| {
+                let value = compute_value(values, router, edge).max(values[router.index()] * u64::from(is_tie));
+                values[router.index()] = value;
+                maximum.max(value)
+            });
+        }
         self.order.iter().fold(0, |maximum, &router| {
-            let Edge { arc, sender } = edges[router.index()];
-            let mut value = match inputs.get(arc.index()) {
-                Some(&input) => extend_value(values[sender.index()], arc, input),
-                None if arc == ORIGINATED => get_initial_value(router),
-                None => 0,
-            };
-            if let Some(fork) = self.forks.get(router.index()) {
-                for &Edge { arc, sender } in get_items(&self.tie_edges, &fork.edges) {
-                    value = value.max(extend_value(values[sender.index()], arc, inputs[arc.index()]));
-                }
-            }
-            values[router.index()] = value;
-            maximum.max(value)
+            values[router.index()] = compute_value(values, router, edges[router.index()]);
+            maximum.max(values[router.index()])
         })
     }
 

@@ -151,12 +151,6 @@ impl Forwarding<'_> {
         self.tables.iter().any(|view| !view.changed_ties.is_empty() || view.table.has_ties_at(router))
     }
 
-    /// Returns at least the routers that forward over several arcs. One may repeat.
-    pub(crate) fn list_tied_routers(&self) -> impl Iterator<Item = RouterId> {
-        let arcs = self.tables.iter().flat_map(|view| view.table.list_ties().chain(view.changed_ties.iter().copied()));
-        arcs.map(|arc| self.network.get_receiver(arc)).dedup()
-    }
-
     /// Returns at least the routers that discard the packets by a rule. One may repeat.
     pub(crate) fn list_discarding_routers(&self) -> impl Iterator<Item = RouterId> {
         self.tables

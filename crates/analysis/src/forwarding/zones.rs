@@ -37,8 +37,10 @@ impl Zones {
     /// head. It replaces the paths of `forest`.
     pub(crate) fn add_branching_heads(forwarding: &Forwarding, forest: &mut PathForest, heads: &mut Vec<RouterId>) {
         if forwarding.is_multipath() && !heads.is_empty() {
-            let routers = list_tied_upstream_routers(forwarding, heads);
-            forest.load_paths(forwarding, &routers.unwrap_or_else(|| forwarding.list_tied_routers().collect()));
+            match list_tied_upstream_routers(forwarding, heads) {
+                Some(routers) => forest.load_paths(forwarding, &routers),
+                None => forest.load_all_paths(forwarding),
+            }
             forest.add_dividing_routers(heads);
             heads.sort_unstable();
         }

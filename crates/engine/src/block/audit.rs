@@ -7,7 +7,7 @@ use crate::adjacency::{Edge, Reach};
 use crate::compile::Extensions;
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word, iterate_lanes, prefetch_item, prefetch_slice};
-use crate::table::{Findings, PROHIBITED_SLOT};
+use crate::table::{Findings, ORIGINATED_SLOT, PROHIBITED_SLOT};
 use crate::{Model, ViolationKind};
 
 /// The lanes of one router that have failed each check so far.
@@ -36,25 +36,34 @@ pub(super) struct Sums {
     hash_sums: Word,
     /// One entry for each node.
     pub(super) faults: Vec<Faults>,
+    /// If they were requested: the node, the slot and the lanes of each offer that ties with a learned route.
+    pub(super) ties: Vec<(NodeIndex, u32, LaneMask)>,
 }
 
 impl Block {
     /// Returns the findings for each class. Like the protocol, it skips the routes that the prefilters of `graph` refuse.
     pub(crate) fn audit(&mut self, model: &Model, graph: &Graph) -> Vec<Findings> {
-        self.run_audit(model, graph, true)
+        self.run_audit(model, graph, true, false).0
     }
 
     /// As [`Self::audit`], but slower: it also finds a route that only a wrong prefilter has refused.
     pub(crate) fn audit_without_prefilters(&mut self, model: &Model, graph: &Graph) -> Vec<Findings> {
-        self.run_audit(model, graph, false)
+        self.run_audit(model, graph, false, false).0
     }
 
-    pub(super) fn run_audit(&mut self, model: &Model, graph: &Graph, uses_prefilters: bool) -> Vec<Findings> {
+    /// If it `finds_ties`, it also returns [`Sums::ties`], because it has every offer at hand.
+    pub(super) fn run_audit(
+        &mut self,
+        model: &Model,
+        graph: &Graph,
+        uses_prefilters: bool,
+        finds_ties: bool,
+    ) -> (Vec<Findings>, Vec<(NodeIndex, u32, LaneMask)>) {
         let state = &mut self.state;
         let sums = dispatch_kernel!(self, model, graph, |kernel| {
             let mut kernel = kernel;
             kernel.uses_hints &= uses_prefilters;
-            kernel.audit(&state.routes, &mut state.scratch)
+            kernel.audit(&state.routes, &mut state.scratch, finds_ties)
         });
         let mut findings: Vec<_> = (sums.routed_counts.0.into_iter().zip(sums.hash_sums.0))
             .map(|(routed_count, hash_sum)| Findings { routed_count, hash_sum, violations: Vec::new() })
@@ -72,7 +81,7 @@ impl Block {
             }
         }
         findings.truncate(self.inputs.classes.len());
-        findings
+        (findings, sums.ties)
     }
 
     fn leads_into_loop(&self, model: &Model, graph: &Graph, node: NodeIndex, lane: usize) -> bool {
@@ -87,10 +96,11 @@ impl Block {
 
 impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     #[inline(always)]
-    pub(super) fn audit(self, routes: &[Word], scratch: &mut [Word]) -> Sums {
+    pub(super) fn audit(self, routes: &[Word], scratch: &mut [Word], finds_ties: bool) -> Sums {
         let (network, outgoing, hashes) = (self.model.network(), &self.graph.outgoing, &self.graph.outgoing_hashes[..]);
         let (mut routed_counts, mut hash_sums) = (Word([0; LANE_COUNT]), Word([0; LANE_COUNT]));
         let mut faults = vec![Faults::default(); self.graph.routers.len()];
+        let mut ties = Vec::new();
         for node in 0..self.graph.routers.len() as NodeIndex {
             if let Some(later_node) = self.prefetch_node(routes, node, true).filter(|_| self.has_wide_rows()) {
                 prefetch_item(&faults, later_node);
@@ -127,6 +137,13 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                         let hash = hashes[index];
                         let [better, selected] = self.check_offer(row, offer, hash, &mut hash_sums);
                         faults.record_candidate([better, selected]);
+                        if finds_ties && offer.lanes & !selected != 0 {
+                            let lanes = offer.lanes & !selected & self.match_ranks(row, offer);
+                            if lanes != 0 {
+                                let lanes = lanes & !self.find_slot_lanes(row, ORIGINATED_SLOT);
+                                ties.push((edge.node, edge.get_slot(self.slot_mask), lanes));
+                            }
+                        }
                         if !self.is_positive_addition(edge) {
                             faults.not_descending |= selected & !self.compare_ranks(source, row);
                         }
@@ -134,7 +151,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
                 );
             }
         }
-        Sums { routed_counts, hash_sums, faults }
+        Sums { routed_counts, hash_sums, faults, ties }
     }
 
     /// Whether `edge` has no steps and adds more than its slot, so that it makes every route worse.

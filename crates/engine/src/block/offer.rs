@@ -88,6 +88,22 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         [better, self.pack_masks(&is_equal)]
     }
 
+    /// Returns the lanes in which `offer` and `row` have the same rank in the components that must tie.
+    #[inline(always)]
+    pub(super) fn match_ranks(self, row: &[Word], offer: &Offer) -> LaneMask {
+        let simd = self.simd;
+        let mut is_equal: Masks<S> = [simd.unpack_mask(LaneMask::MAX); LANE_COUNT];
+        for (index, word) in row[..self.key_word_count()].iter().enumerate() {
+            let (offered, mask) = (self.get_offered_key(offer, index), simd.broadcast(self.model.tie_masks[index]));
+            for lane in S::list_first_lanes() {
+                let (own, offered) =
+                    (simd.and(simd.load(word, lane), mask), simd.and(self.load_offer(offered, lane), mask));
+                is_equal[lane] = simd.and_masks(is_equal[lane], simd.is_equal(own, offered));
+            }
+        }
+        self.pack_masks(&is_equal)
+    }
+
     /// Clears `is_equal` in the lanes in which `word` differs from `offered`.
     #[inline(always)]
     fn match_offer(self, word: &Word, is_equal: &mut Masks<S>, offered: OfferedWord) {

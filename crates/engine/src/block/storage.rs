@@ -11,15 +11,16 @@ use std::sync::Arc;
 impl Block {
     /// Audits the routes, and returns the table of each class.
     pub(crate) fn save_tables(&mut self, model: &Model, graph: &Graph, uses_prefilters: bool) -> Vec<Table> {
-        let findings = self.run_audit(model, graph, uses_prefilters);
+        let (findings, ties) = self.run_audit(model, graph, uses_prefilters, graph.format.bundles.is_multipath);
         let mut tables: Vec<_> =
             findings.iter().map(|_| Vec::with_capacity(graph.table_bytes.len().div_ceil(8))).collect();
         dispatch_kernel!(self, model, graph, |kernel| kernel.pack_slots(&self.state.routes, &mut tables));
-        tables
-            .into_iter()
-            .zip(findings)
-            .map(|(words, findings)| Table::new(graph.format.clone(), words, findings))
-            .collect()
+        let create_table = |(words, findings, ties)| {
+            let mut table = Table::new(graph.format.clone(), words, findings);
+            table.ties = ties;
+            table
+        };
+        itertools::izip!(tables, findings, self.collect_ties(model, graph, &ties)).map(create_table).collect()
     }
 
     /// Loads the table of each lane that has one, and recomputes the weights along the paths. A route whose path

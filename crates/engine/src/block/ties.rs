@@ -1,25 +1,38 @@
 //! Finds the [ties](crate::ties) of the routes of a block that has converged.
 
 use super::kernel::{Kernel, Variant, dispatch_kernel};
-use super::{Block, Candidate, NO_ROUTES};
+use super::{Block, Candidate};
 use crate::Model;
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LaneMask, Simd, Word};
-use crate::table::FIRST_ARC_SLOT;
-use crate::ties::TieUpdate;
+use crate::table::{FIRST_ARC_SLOT, PROHIBITED_SLOT};
+use crate::ties::{TieUpdate, Ties};
 use metaroute_network::{ArcId, RouterId};
 
 /// The bit of an arc, and the lanes in which its tie is to be found.
 pub(crate) type DirtyArc = (u32, LaneMask);
 
 impl Block {
-    /// Returns the ties of all bundles.
-    pub(crate) fn list_ties(&mut self, model: &Model, graph: &Graph) -> Vec<TieUpdate> {
-        let (lanes, bundles) = (self.used_lanes(), &graph.format.bundles.items);
-        let arcs = (0..bundles.last().map_or(0, |last| last.bits.end)).map(|bit| (bit, lanes));
-        let mut updates = self.find_ties((model, graph), arcs.collect());
-        updates.retain(|update| update.tied_lanes != 0);
-        updates
+    /// Returns the ties of each lane. With `multipath` they must be the `audited` ones, which spares a pass over all arcs.
+    pub(super) fn collect_ties(
+        &mut self,
+        model: &Model,
+        graph: &Graph,
+        audited: &[(NodeIndex, u32, LaneMask)],
+    ) -> Vec<Ties> {
+        let bundles = &graph.format.bundles;
+        if bundles.is_multipath {
+            let get_bit = |node, slot| bundles.get_incoming_bits(graph.get_router(node)).start + slot - FIRST_ARC_SLOT;
+            let bits = audited.iter().map(|&(node, slot, lanes)| (get_bit(node, slot), lanes));
+            return Ties::from_lanes(self.classes().len(), model.network().arc_count(), bits);
+        }
+        let (lanes, bit_count) = (self.used_lanes(), bundles.items.last().map_or(0, |last| last.bits.end));
+        let updates = self.find_ties((model, graph), (0..bit_count).map(|bit| (bit, lanes)).collect());
+        Ties::from_lanes(
+            self.classes().len(),
+            bit_count as usize,
+            updates.iter().map(|update| (update.bit, update.tied_lanes)),
+        )
     }
 
     /// Returns the ties that an audited repair may have changed: those of the `changed` candidates, and those of the arcs
@@ -106,7 +119,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         (node, slot): (NodeIndex, u32),
         lanes: LaneMask,
     ) -> LaneMask {
-        let (simd, row) = (self.simd, self.get_row(routes, node));
+        let row = self.get_row(routes, node);
         let mut lanes = lanes & !self.find_slot_lanes(row, slot);
         let Some(index) = self.graph.find_incoming_edge(node, slot, self.slot_mask).filter(|_| lanes != 0) else {
             return 0;
@@ -117,13 +130,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         if lanes == 0 {
             return 0;
         }
-        let (offered, scratch) = scratch.split_at_mut(self.model.layout.word_count);
         let offer = self.extend(&self.graph.incoming, index, source, lanes, scratch);
-        offered.fill(NO_ROUTES);
-        lanes &= self.accept_offer(offered, &offer);
-        for ((own, offered), &mask) in row.iter().zip(&*offered).zip(&self.model.tie_masks) {
-            lanes &= simd.compare_equal(&simd.mask_and_add(own, mask, 0), &simd.mask_and_add(offered, mask, 0));
-        }
-        lanes
+        lanes & offer.lanes & !self.find_slot_lanes(row, PROHIBITED_SLOT) & self.match_ranks(row, &offer)
     }
 }
