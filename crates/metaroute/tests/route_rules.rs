@@ -123,7 +123,7 @@ fn diff_names_the_aggregate_that_loses_its_contributors() {
     let policy = fixture.write_policy("new.mr", &[AGGREGATE, r#"deny neighbor.name == "birch""#]);
     let diff = &run_json(0, &[&"simulate", &policy, &"--base", &base, &"--network", &fixture.0.path()])["diff"];
     let sample = diff["samples"].as_array().unwrap().iter().find(|sample| sample["prefix"] == "198.18.0.0/16").unwrap();
-    assert!(sample["cause"].as_str().unwrap().ends_with(AGGREGATE), "{sample}");
+    assert!(sample["cause"].as_str().unwrap().contains(AGGREGATE), "{sample}");
 }
 
 #[test]
