@@ -51,6 +51,32 @@ be about 10% slower with a single path: in 8 more pairs of runs, the medians wer
 
 The changes within one row were not measured separately.
 
+### Ties in the audit
+
+Share 5/16 of the same workload, with the model, the convergence and the comparison; medians and ranges of 5 alternating runs in ms, at a
+load of about 130.
+
+| verdict | single path | `multipath`, before | `multipath`, now | ratio |
+|---|--:|--:|--:|--:|
+| Session drain | 53 (34-76) | 84 (47-94) | 40 (33-66) | 0.8 |
+| Router drain | 84 (59-130) | 118 (109-230) | 90 (83-129) | 1.1 |
+| Wide change of preference | 576 (427-679) | 1,498 (1,223-1,555) | 902 (705-1,054) | 1.6 |
+
+| change | stage of the wide edit | before | after | single path |
+|---|---|--:|--:|--:|
+| The audit, which has each offer and the prefilters, records the ties. A second pass had extended every arc. | convergence | 917 | 492 | 463 |
+| A forest decodes the ties of a table in one pass, and folds over a flat list of edges. | comparison | 521 | 379 | 79 |
+
+What remains is the comparison. A router whose branches reach different heads is a head too. A profile before the last part of that
+change had 29% of the comparison in loading the paths of the heads, and 26% in listing them. Such a router needs no visit if all the
+heads that it reaches have the same shift, which is not built. Sweeps were not measured again.
+
+## The warning without `multipath`
+
+In the case above no selection changes, so the tables of a single-path policy are equal. Keeping the ties between neighbors in every
+table would give each policy the cost of `multipath`. So a verdict recomputes the weights around the paths of the 256 largest
+demands, and only in the classes that the change can affect.
+
 ## Wrong guesses
 
 - That few routers behind a head would have several next hops. Listing their next hops one at a time was the largest cost of the
