@@ -61,4 +61,8 @@ No profile of the stages showed it, because they ran in a process that had the s
 The prover's relaxation kept a lookup in the RPKI table, and spent its whole budget on isotonicity: 1,200 ms for each edit of a policy
 with external routers, and 20 ms without the lookup.
 
+The first cluster at the hard limits found three costs that `check` does not have. The leader started a thread pool for each JSON file.
+A block visited one rule list for each chunk of a long chain, and the reference evaluator ran all rules for one class in 1,024: both grew with
+the product of classes and rules. Joining the short lists cut a worker's CPU time for the first rollout from 88 s to 28 s.
+
 A wrong guess: that gaps in the numbering would slow the convergence, since sets are stored as runs. It took 4.4 to 4.8 s either way.
