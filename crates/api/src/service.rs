@@ -89,6 +89,9 @@ pub trait ReviewPlane {
     /// Returns the policy of a committed version. An unknown version is `BadInput`.
     async fn get_version_policy(&self, version: u64) -> ApiResult<Sources>;
 
+    /// Returns the policy of `new_version` as an edit of `old_version`.
+    async fn get_policy_edit(&self, old_version: u64, new_version: u64) -> ApiResult<PolicyEdit>;
+
     /// Lists committed versions without their files.
     async fn list_versions(&self, query: HistoryQuery) -> ApiResult<History>;
 

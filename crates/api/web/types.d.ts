@@ -3,7 +3,8 @@
 type Right = "read" | "verify" | "deploy" | "admin";
 type Identity = { name: string; right: Right };
 type Sources = { root: string; files: Record<string, string> };
-type TextEdit = { start_length: number; text: string; end_length: number };
+/** New texts, and byte ranges of the old text. */
+type TextEdit = (string | [number, number])[];
 type PolicyEdit = { version: number; root: string; files: Record<string, TextEdit | null> };
 type ApprovalRule = "none" | "overrides" | "all";
 type ChangeRequest = {

@@ -80,10 +80,6 @@ pub(super) async fn check_edit(plane: Plane, Input(edit): Input<PolicyEdit>) -> 
     run_computation(move || SourceReport::from_sources(&sources).map(Json)).await
 }
 
-async fn read_policies(plane: &Plane, query: &SourceDiffQuery) -> ApiResult<(Sources, Sources)> {
-    tokio::try_join!(plane.get_version_policy(query.old_version), plane.get_version_policy(query.new_version))
-}
-
 /// The policy of one version as an edit of another
 #[utoipa::path(get, path = "/v1/source-edit", params(SourceDiffQuery), responses((status = OK, body = PolicyEdit)))]
 pub(super) async fn compute_edit(
@@ -91,12 +87,8 @@ pub(super) async fn compute_edit(
     budgets: Budgets,
     query: QueryInput<SourceDiffQuery>,
 ) -> ApiResult<Response> {
-    let query = query?.0;
-    let read = async {
-        let (old, new) = read_policies(&plane, &query).await?;
-        run_computation(move || Ok(PolicyEdit::compute(query.old_version, &old, &new))).await
-    };
-    budgets.send_versions(read).await
+    let SourceDiffQuery { old_version, new_version } = query?.0;
+    budgets.send_versions(plane.get_policy_edit(old_version, new_version)).await
 }
 
 /// Committed versions without their files, newest first
@@ -116,9 +108,10 @@ pub(super) async fn diff_sources(
     budgets: Budgets,
     query: QueryInput<SourceDiffQuery>,
 ) -> ApiResult<Response> {
-    let query = query?.0;
+    let SourceDiffQuery { old_version, new_version } = query?.0;
     let read = async {
-        let (old, new) = read_policies(&plane, &query).await?;
+        let (old, new) =
+            tokio::try_join!(plane.get_version_policy(old_version), plane.get_version_policy(new_version))?;
         run_computation(move || Ok(SourceDiff::compute_by_file(&old, &new))).await
     };
     budgets.send_versions(read).await

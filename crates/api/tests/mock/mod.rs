@@ -319,6 +319,10 @@ impl ReviewPlane for MockController {
         refuse_operation()
     }
 
+    async fn get_policy_edit(&self, _: u64, _: u64) -> ApiResult<PolicyEdit> {
+        refuse_operation()
+    }
+
     async fn list_versions(&self, _: HistoryQuery) -> ApiResult<History> {
         refuse_operation()
     }

@@ -40,6 +40,8 @@ const END_REASON_KEY = "metaroute-session-end";
 /** The JSON text of the state on the page, and the committed and deployed versions of its history. */
 let shownState = "";
 let shownVersions = "";
+/** @type {Promise<unknown> | undefined} */
+let reviewRefresh;
 
 function showView() {
   const { view } = parseLocation();
@@ -98,7 +100,10 @@ async function refreshState(identity) {
     if (!shownVersions) [showHistoryDetail, showRequestDetail].forEach((show) => show());
     [shownState, shownVersions] = [state, versions];
   }
-  await Promise.all([refreshRequests(), refreshRequestPanels(), refreshActions()]);
+  // A slow or failed read of these says nothing about the cluster, and the next poll repeats it.
+  reviewRefresh ??= Promise.allSettled([refreshRequests(), refreshRequestPanels(), refreshActions()]).finally(
+    () => (reviewRefresh = undefined),
+  );
   showConnected();
   retryFailedRequests();
 }

@@ -27,10 +27,10 @@ const encodeTextEdit = (oldText, newText) => {
   const getCode = (/** @type {string} */ text) => text.charCodeAt(text.length - 1 - endCount);
   while (start + endCount < length && getCode(oldText) === getCode(newText)) endCount++;
   const end = newText.length - endCount + Number(isInsideCharacter(newText, newText.length - endCount));
-  const [start_length, end_length] = [newText.slice(0, start), newText.slice(end)].map(
+  const [startLength, endLength, oldLength] = [newText.slice(0, start), newText.slice(end), oldText].map(
     (text) => encodeText(text).length,
   );
-  return { start_length, text: newText.slice(start, end), end_length };
+  return [[0, startLength], newText.slice(start, end), [oldLength - endLength, oldLength]];
 };
 
 /** Returns `sources` as an edit of `base`. @type {(base: VersionSource, sources: Sources) => PolicyEdit} */
@@ -54,10 +54,10 @@ export const applyPolicyEdit = (base, { root, files: edits }) => {
   for (const [name, edit] of Object.entries(edits)) {
     const bytes = encodeText(files[name] ?? "");
     if (!edit) delete files[name];
-    else {
-      const parts = [bytes.subarray(0, edit.start_length), bytes.subarray(bytes.length - edit.end_length)];
-      files[name] = parts.map((part) => decoder.decode(part)).join(edit.text);
-    }
+    else
+      files[name] = edit
+        .map((part) => (typeof part === "string" ? part : decoder.decode(bytes.subarray(...part))))
+        .join("");
   }
   // The file selector and the search follow the order of the names.
   const hasNewFile = Object.keys(edits).some((name) => !Object.hasOwn(base.files, name));

@@ -1,11 +1,11 @@
 //! The content of a change request in the archive. An edit is stored as a patch of the version that it was judged against.
 
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{Blob, BlobId, BlobPatch, ChangeRequest, PatchReference, Verdict};
+use metaroute_protocol::{Blob, BlobId, BlobPatch, ChangeRequest, PatchReference, PolicyEdit, Verdict};
 use serde::{Deserialize, Serialize};
 
-use super::HistoryReader;
-use crate::state::{State, list_part_keys};
+use super::{HistoryReader, decode_blob};
+use crate::state::{State, decode_json, encode_json, list_part_keys};
 
 /// It is stored in postcard. A part that is `None` has no edit.
 #[derive(Serialize, Deserialize)]
@@ -18,6 +18,8 @@ pub(crate) struct KeptEdit {
 enum KeptPart {
     Whole(Blob),
     Patch(PatchReference, Blob),
+    /// A [`PolicyEdit`] in JSON. Unlike a patch, it needs no tree of all files.
+    PolicyEdit(Blob),
 }
 
 impl KeptPart {
@@ -28,7 +30,7 @@ impl KeptPart {
 
     fn get_id(&self) -> BlobId {
         match self {
-            Self::Whole(blob) => blob.id(),
+            Self::Whole(blob) | Self::PolicyEdit(blob) => blob.id(),
             Self::Patch(reference, _) => reference.new,
         }
     }
@@ -37,15 +39,20 @@ impl KeptPart {
         match self {
             Self::Whole(blob) => Ok(blob),
             Self::Patch(reference, blob) => history.apply_patch(BlobPatch { reference, blob }),
+            Self::PolicyEdit(blob) => {
+                let edit: PolicyEdit = decode_json(blob.get_own_bytes())?;
+                let base = decode_blob(&history.read_policy(&*history.read_version(edit.version)?)?)?;
+                Ok(Blob::from_value(edit.apply(&base).map_err(ApiError::internal)?))
+            }
         }
     }
 }
 
 impl KeptEdit {
-    /// `policy` and `inventory` replace those of the committed version of `state`.
-    pub(crate) fn new(state: &State, policy: Option<Blob>, inventory: Option<Blob>) -> Self {
+    /// `inventory` replaces that of the committed version of `state`.
+    pub(crate) fn new(state: &State, policy: Option<&PolicyEdit>, inventory: Option<Blob>) -> Self {
         Self {
-            policy: policy.map(|blob| KeptPart::new(state.get_committed_policy(), blob)),
+            policy: policy.map(|edit| KeptPart::PolicyEdit(encode_json(edit).into())),
             inventory: inventory.map(|blob| KeptPart::new(state.get_committed_inventory(), blob)),
         }
     }

@@ -13,14 +13,14 @@ use metaroute_protocol::{
 use super::{Controller, snapshot::Snapshot};
 use crate::history::{HistoryReader, KeptEdit, decode_blob};
 use crate::resolution::Part;
-use crate::state::{Change, State, encode_json, summarize_line};
+use crate::state::{Change, encode_json, summarize_line};
 
 /// Storing more would delay a verdict that nobody may want to deploy.
 const MAX_BYTES_WITHOUT_MESSAGE: usize = 1 << 20;
 
-/// What a dry run changes in the committed version of `state`. A part that is `None` has no edit.
+/// What a dry run changes in the committed version of `snapshot`. A part that is `None` has no edit.
 pub(super) struct JudgedEdit {
-    state: Arc<State>,
+    snapshot: Snapshot,
     policy: Option<Arc<Sources>>,
     inventory: Option<Blob>,
 }
@@ -31,13 +31,15 @@ impl JudgedEdit {
         let has_policy = check.source_diff.as_ref().is_some_and(|diff| diff.changed_file_count > 0);
         let inventory =
             inventory.clone().filter(|_| check.inventory_diff.as_ref().is_some_and(|diff| !diff.is_empty()));
-        Self { state: snapshot.state.clone(), policy: has_policy.then(|| policy.clone()), inventory }
+        Self { snapshot: snapshot.clone(), policy: has_policy.then(|| policy.clone()), inventory }
     }
 
     /// Returns `None` if it changes nothing.
     pub(super) fn encode(self) -> Option<EncodedEdit> {
         (self.policy.is_some() || self.inventory.is_some()).then(|| {
-            let edit = KeptEdit::new(&self.state, self.policy.map(Blob::from_arc), self.inventory);
+            let Snapshot { intent, state, .. } = &self.snapshot;
+            let policy = self.policy.map(|policy| PolicyEdit::compute(intent.version, &intent.policy, &policy));
+            let edit = KeptEdit::new(state, policy.as_ref(), self.inventory);
             EncodedEdit { content: encode_value(&edit), edit }
         })
     }

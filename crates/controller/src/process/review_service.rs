@@ -1,8 +1,11 @@
 //! The operations of the HTTP API on change requests and on the history of actions.
 
+use std::sync::LazyLock;
+
 use itertools::Itertools;
 use metaroute_api::*;
 use metaroute_policy::Sources;
+use quick_cache::sync::Cache;
 use strum::VariantArray;
 
 use super::{Controller, service::Service};
@@ -11,6 +14,15 @@ use crate::leader::AdminAction;
 use crate::state::{decode_json, format_action_record_key, format_version_key};
 
 const MAX_ACTION_COUNT: usize = 1_000;
+
+/// By the old and the new version, whose numbers no history reuses. Every open web page asks for the same edit.
+static RECENT_EDITS: LazyLock<Cache<[u64; 2], PolicyEdit>> = LazyLock::new(|| Cache::new(2));
+
+fn read_version_policy(history: HistoryReader, version: u64) -> ApiResult<Sources> {
+    let record = history.read_json(&format_version_key(version))?;
+    let record = record.ok_or_else(|| ApiError::bad_input(format!("version {version} does not exist")))?;
+    decode_blob(&history.read_policy(&record)?)
+}
 
 #[async_trait]
 impl ReviewPlane for Service {
@@ -48,11 +60,19 @@ impl ReviewPlane for Service {
 
     async fn get_version_policy(&self, version: u64) -> ApiResult<Sources> {
         let (state, controller) = (self.read_state().await?, self.0.clone());
+        run_computation(move || read_version_policy(HistoryReader { environment: &controller, state: &state }, version))
+            .await
+    }
+
+    async fn get_policy_edit(&self, old_version: u64, new_version: u64) -> ApiResult<PolicyEdit> {
+        let (state, controller) = (self.read_state().await?, self.0.clone());
         run_computation(move || {
             let history = HistoryReader { environment: &controller, state: &state };
-            let record = history.read_json(&format_version_key(version))?;
-            let record = record.ok_or_else(|| ApiError::bad_input(format!("version {version} does not exist")))?;
-            decode_blob(&history.read_policy(&record)?)
+            RECENT_EDITS.get_or_insert_with(&[old_version, new_version], || {
+                let (old, new) =
+                    (read_version_policy(history, old_version)?, read_version_policy(history, new_version)?);
+                Ok(PolicyEdit::compute(old_version, &old, &new))
+            })
         })
         .await
     }

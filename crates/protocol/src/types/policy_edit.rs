@@ -1,5 +1,10 @@
 //! A policy as its difference from a committed version, for a client that has that version's files.
 
+use crate::byte_patch::BytePatch;
+use itertools::{
+    EitherOrBoth::{Both, Left, Right},
+    Itertools,
+};
 use metaroute_policy::{SourceText, Sources, TextBuilder};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -11,59 +16,79 @@ use utoipa::ToSchema;
 pub struct PolicyEdit {
     pub version: u64,
     pub root: String,
-    /// Null for a removed file.
-    #[schema(value_type = BTreeMap<String, TextEdit>)]
-    pub files: BTreeMap<String, Option<TextEdit>>,
+    /// The parts of each new text. Null for a removed file.
+    #[schema(value_type = BTreeMap<String, Vec<TextPart>>)]
+    pub files: BTreeMap<String, Option<Vec<TextPart>>>,
 }
 
-/// A file's text: the start of its old text, `text`, and the end of its old text. Lengths are in bytes of UTF-8.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct TextEdit {
-    pub start_length: usize,
-    pub text: String,
-    pub end_length: usize,
+/// A part of the text of an edited file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum TextPart {
+    /// The start and the end of a range of the old text, in bytes of UTF-8.
+    Old([usize; 2]),
+    New(String),
 }
 
-impl TextEdit {
-    fn compute(old: &str, new: &str) -> Self {
-        let is_equal = |(left, right): &(u8, u8)| left == right;
-        let start_length = new.floor_char_boundary(old.bytes().zip(new.bytes()).take_while(is_equal).count());
-        let (old, new) = (&old[start_length..], &new[start_length..]);
-        let end =
-            new.ceil_char_boundary(new.len() - old.bytes().rev().zip(new.bytes().rev()).take_while(is_equal).count());
-        Self { start_length, text: new[..end].to_owned(), end_length: new.len() - end }
+fn list_parts(old: &str, new: &str) -> Vec<TextPart> {
+    let mut patch = BytePatch::default();
+    patch.add_difference(0, old.as_bytes(), new.as_bytes());
+    let (mut parts, mut offset, mut listed_length) = (Vec::new(), 0, 0);
+    for (range, inserted) in patch.0 {
+        // The range may start or end inside a character.
+        let (start, end) = (new.ceil_char_boundary(offset), new.floor_char_boundary(offset + range.len()));
+        if start < end {
+            parts.extend((listed_length < start).then(|| TextPart::New(new[listed_length..start].to_owned())));
+            parts.push(TextPart::Old([start, end].map(|bound| range.start + bound - offset)));
+            listed_length = end;
+        }
+        offset += range.len() + inserted.len();
     }
+    parts.extend((listed_length < new.len()).then(|| TextPart::New(new[listed_length..].to_owned())));
+    parts
+}
 
-    fn apply(&self, old: &SourceText) -> Option<SourceText> {
-        let end_offset = old.len().checked_sub(self.end_length).filter(|&offset| offset >= self.start_length)?;
-        [self.start_length, end_offset].iter().all(|&offset| old.floor_char_boundary(offset) == offset).then(|| {
-            let mut builder = TextBuilder::default();
-            builder.push_range(old, 0..self.start_length);
-            builder.push_str(&self.text);
-            builder.push_range(old, end_offset..old.len());
-            builder.finish()
-        })
+/// Returns `None` unless the ranges are in `old`, in ascending order and at the boundaries of characters.
+fn join_parts(old: &SourceText, parts: &[TextPart]) -> Option<SourceText> {
+    let (mut builder, mut min_start) = (TextBuilder::default(), 0);
+    for part in parts {
+        match *part {
+            TextPart::New(ref text) => builder.push_str(text),
+            TextPart::Old([start, end]) => {
+                let is_valid = [min_start, start, end, old.len()].is_sorted()
+                    && [start, end].iter().all(|&offset| old.floor_char_boundary(offset) == offset);
+                is_valid.then(|| builder.push_range(old, start..end))?;
+                min_start = end;
+            }
+        }
     }
+    Some(builder.finish())
 }
 
 impl PolicyEdit {
     /// `old` is the policy of `version`.
     pub fn compute(version: u64, old: &Sources, new: &Sources) -> Self {
-        let removed = old.files.keys().filter(|name| !new.files.contains_key(*name)).map(|name| (name.clone(), None));
-        let edited = new.files.iter().filter(|&(name, text)| old.files.get(name) != Some(text)).map(|(name, text)| {
-            let old_text = old.files.get(name).map(SourceText::to_text).unwrap_or_default();
-            (name.clone(), Some(TextEdit::compute(&old_text, &text.to_text())))
+        let pairs =
+            old.files.iter().merge_join_by(new.files.iter(), |(old_name, _), (new_name, _)| old_name.cmp(new_name));
+        let files = pairs.filter_map(|pair| match pair {
+            Left((name, _)) => Some((name.clone(), None)),
+            Right((name, text)) => Some((name.clone(), Some(vec![TextPart::New(text.to_string())]))),
+            Both((_, old), (name, new)) => {
+                (old != new).then(|| (name.clone(), Some(list_parts(&old.to_text(), &new.to_text()))))
+            }
         });
-        Self { version, root: new.root.clone(), files: removed.chain(edited).collect() }
+        Self { version, root: new.root.clone(), files: files.collect() }
     }
 
     /// `old` is the policy of `version`. The edited files of the result are normalized.
     pub fn apply(self, old: &Sources) -> anyhow::Result<Sources> {
         let mut edited = BTreeMap::new();
         for (name, edit) in self.files.iter().filter_map(|(name, edit)| Some((name, edit.as_ref()?))) {
-            let text = edit.apply(&old.files.get(name).cloned().unwrap_or_default()).ok_or_else(|| {
-                anyhow::anyhow!("start_length and end_length do not fit the file {name} of version {}", self.version)
+            let text = join_parts(&old.files.get(name).cloned().unwrap_or_default(), edit).ok_or_else(|| {
+                anyhow::anyhow!(
+                    "the ranges do not fit the file {name} of version {}, or are not ascending",
+                    self.version
+                )
             })?;
             edited.insert(name.clone(), text);
         }
@@ -79,21 +104,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_edit_round_trips_and_has_only_the_changed_characters() {
-        let texts = ["", "é", "è", "aéa", "aèa", "aa", "aaa", "ɩ", "aéaéa"];
-        for (old, new) in texts.iter().flat_map(|old| texts.iter().map(move |new| (old, new))) {
-            let [old, new] = [(old, "removed.txt"), (new, "added.txt")].map(|(text, other)| {
-                Sources::new("a.mr", [("a.mr".to_owned(), text.to_string()), (other.to_owned(), "x".to_owned())].into())
+    fn an_edit_round_trips_wherever_it_splits_a_character() {
+        for padding in 0..130 {
+            let [old, new] = [("é", "removed.txt"), ("è", "added.txt")].map(|(text, other)| {
+                let text = format!("{}{}{text}{}", "a".repeat(padding), "規".repeat(100), "則".repeat(100 + padding));
+                Sources::new("a.mr", [("a.mr".to_owned(), text), (other.to_owned(), "x".to_owned())].into())
             });
             assert_eq!(PolicyEdit::compute(1, &old, &new).apply(&old).unwrap(), new);
         }
-        assert_eq!(TextEdit::compute("aéb", "aèb"), TextEdit { start_length: 1, text: "è".into(), end_length: 1 });
     }
 
     #[test]
-    fn lengths_that_overlap_or_split_a_character_are_refused() {
-        for (start_length, end_length) in [(2, 0), (0, 2), (3, 3), (5, 0), (0, usize::MAX)] {
-            assert_eq!(TextEdit { start_length, text: String::new(), end_length }.apply(&"aéb".into()), None);
+    fn scattered_changes_of_a_large_file_are_small() {
+        let [old, new] = [1000, 1001].map(|divisor| {
+            String::from_iter(
+                (0..50_000).filter(|index| index % divisor > 0).map(|index| format!("AS{index},10.0.0.0/8\n")),
+            )
+        });
+        let parts = list_parts(&old, &new);
+        assert!(crate::encode_value(&parts).len() < new.len() / 20);
+        assert!(join_parts(&old.into(), &parts) == Some(new.into()));
+    }
+
+    #[test]
+    fn ranges_that_overlap_or_split_a_character_are_refused() {
+        for ranges in [&[[0, 2]][..], &[[2, 4]], &[[3, 1]], &[[0, 5]], &[[0, usize::MAX]], &[[0, 3], [1, 4]]] {
+            assert_eq!(join_parts(&"aéb".into(), &Vec::from_iter(ranges.iter().copied().map(TextPart::Old))), None);
         }
     }
 }
