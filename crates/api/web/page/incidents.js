@@ -16,23 +16,30 @@ const summarizeNames = (names) =>
   names.slice(0, MAX_NAMED_COUNT).join(", ") +
   (names.length > MAX_NAMED_COUNT ? ` and ${formatCount(names.length - MAX_NAMED_COUNT)} more` : "");
 
-/** @type {(fleet: Fleet) => (Incident | false | "" | null)[]} */
-const listFleetIncidents = (fleet) => {
+/** @type {(fleet: Fleet, nodes: NodeStatus[]) => (Incident | false | "" | null)[]} */
+const listFleetIncidents = (fleet, nodes) => {
   const faults = fleet.faulty_workers.slice(0, MAX_NAMED_COUNT).map(({ id, fault, is_host, successor }) => {
     const replacement = fleet.replacements.findLast(({ worker }) => worker === id);
-    if (successor) return `${id} is ${fault}, and ${successor} is taking over.`;
-    if (is_host) return `${id} is ${fault}.`;
-    return `${id} is ${fault}, and ${replacement ? `${replacement.successor} has replaced it` : "has no routers"}.`;
+    const state = nodes.some((node) => node.id === id && node.state === "stopped") ? "stopped" : fault;
+    if (successor) return `${id} is ${state}, and ${successor} is taking over.`;
+    if (is_host) return `${id} is ${state}.`;
+    return `${id} is ${state}, and ${replacement ? `${replacement.successor} has replaced it` : "has no routers"}.`;
   });
   const omittedCount = fleet.faulty_workers.length - faults.length;
   if (omittedCount > 0) faults.push(`${formatCount(omittedCount)} more workers are faulty.`);
-  if (faults.length === 0) return [];
-  const standbys = `${fleet.available_standby_count} of ${fleet.standby_count} standbys are available.`;
+  const sentences = [
+    ...faults,
+    "Start or repair each, or run `cluster evict ID` if it is permanently lost.",
+    fleet.is_partitioned
+      ? "So many are silent that none is replaced."
+      : `${fleet.available_standby_count} of ${fleet.standby_count} standbys are available.`,
+    !fleet.rollout_blocker && "Rollouts are not blocked.",
+  ];
   return [
-    [
+    faults.length > 0 && [
       "warning",
       `faulty workers: ${formatCount(fleet.faulty_workers.length)}`,
-      [...faults, fleet.is_partitioned ? "So many are silent that none is replaced." : standbys].join(" "),
+      sentences.filter(Boolean).join(" "),
     ],
     fleet.rollout_blocker && ["error", "rollouts blocked", `Rollouts are blocked: ${fleet.rollout_blocker}.`],
   ];
@@ -63,7 +70,7 @@ const listIncidents = (status, overloads) => {
       "split",
       `The network is split: ${partitions.slice(0, MAX_NAMED_COUNT).map(summarizeNames).join(" | ")}${partitions.length > MAX_NAMED_COUNT ? " | …" : "."}`,
     ],
-    ...(status.fleet ? listFleetIncidents(status.fleet) : []),
+    ...(status.fleet ? listFleetIncidents(status.fleet, status.nodes) : []),
     busiest && [
       "warning",
       `overloaded links: ${formatCount(overloads.length)}`,

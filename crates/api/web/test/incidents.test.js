@@ -98,6 +98,7 @@ test("an isolated region and one without internal links are red, and all 32 even
   await cluster.injectEvents(["link-down core2 edge2", ...withdrawals, "isolate region=us-east-1"].join("\n"));
   await openView("Network");
   await waitForText("#network-map .region.bad", "us-east-1isolated");
+  await waitForText("#outage", /Rollouts are blocked: an `isolate` event.*inject `heal`/);
   await waitForText("#network-map .region.bad", "eu-central-1no links");
   assert.deepEqual(await page.locator("#network-map .region.good .name").allTextContents(), [REGIONS[1]]);
   const events = await page.locator("#events td").allTextContents();

@@ -108,6 +108,7 @@ test("an edit goes through approval, a merge and a change of leader to its deplo
   await deployFiles({ ...FILES, "policy.mr": `# another change\n${FILES["policy.mr"]}` });
   await cluster.runCommand("approval", "require", "all");
   await waitForText("#editor-request", "needs 1 approval");
+  await waitForText("#editor-approval", "needs a second author");
   for (const name of ["Roll out", "Approve", "Deploy this request"])
     assert.ok(await page.getByRole("button", { name, exact: true }).isDisabled(), name);
 

@@ -142,6 +142,14 @@ test("a lookup names similar routers, and asks for a missing one", async () => {
   await waitForText("#explanation", "Enter the router");
 });
 
+test("a stopped worker is not called silent, and the banner says whether rollouts are blocked", async () => {
+  /** @type {{ nodes: (NodeStatus & { pid: number })[] }} */
+  const { nodes } = await cluster.runCommand("status");
+  process.kill(nodes.find(({ role }) => role === "worker")?.pid ?? NaN, "SIGTERM");
+  await waitForText("#outage", /worker-1 is stopped\. Start or repair.*Rollouts are blocked: every worker/);
+  await cluster.runCommand("cluster", "up", "--data-dir=cluster");
+});
+
 test("changes still work with one controller down", async () => {
   /** @type {{ nodes: (NodeStatus & { pid: number })[] }} */
   const { nodes } = await cluster.runCommand("status");

@@ -162,6 +162,14 @@ impl Intent {
         (events, count, if count == 0 { String::new() } else { self.state_name.to_string() })
     }
 
+    /// Returns why no rollout can succeed under the events in force.
+    pub(super) fn check_isolation(&self) -> Result<(), String> {
+        match self.network.is_isolated() {
+            true => Err("an `isolate` event partitions the network: inject `heal` first".to_owned()),
+            false => Ok(()),
+        }
+    }
+
     pub(super) fn hash_assertions(&self) -> String {
         format!("{:016x}", metaroute_network::hash_text(&self.assertions))
     }

@@ -283,11 +283,12 @@ impl Leader {
             Some(FaultyWorker { id: NodeId::from(id), fault, is_host: host.is_some(), successor })
         });
         let health = check_health(&hosts).and_then(|()| check_connections(&hosts, |status| status.active.as_ref()));
+        let isolation = self.intent.as_ref().and_then(|intent| intent.check_isolation().err());
         FleetStatus {
             standby_count: if hosts.is_empty() { 0 } else { self.state.workers.len() - hosts.len() },
             available_standby_count: if hosts.is_empty() { 0 } else { self.list_available_standbys().len() },
             is_partitioned: self.is_partitioned(),
-            rollout_blocker: health.err().map(|reason| reason.message),
+            rollout_blocker: isolation.or(health.err().map(|reason| reason.message)),
             faulty_workers: faulty_workers.collect(),
             replacements: fleet.replacements.clone(),
         }

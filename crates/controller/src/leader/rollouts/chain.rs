@@ -48,10 +48,7 @@ impl Rollout {
 
     fn check_preconditions(&self, context: &Context) -> Result<(), String> {
         self.check_version(context.state.get_committed_version())?;
-        if context.intent.is_some_and(|intent| intent.network.is_isolated()) {
-            return Err("an `isolate` event partitions the network: inject `heal` first".to_owned());
-        }
-        Ok(())
+        context.intent.map_or(Ok(()), |intent| intent.check_isolation())
     }
 }
 

@@ -224,11 +224,25 @@ fn the_list_has_only_the_last_revision_of_each_undeployed_edit() {
 #[test]
 fn a_large_edit_is_kept_only_with_a_message() {
     let team = Team::start();
-    let comments = String::from_iter((0..200_000).map(|index| format!("# comment {index}\n")));
+    // The limit applies to the compressed edit.
+    let create_comment = |index: u32| format!("# {:016x}\n", metaroute_network::hash_text(&index.to_string()));
+    let comments = String::from_iter((0..200_000).map(create_comment));
     let edit = team.edit_file("main.mr", "attribute", &format!("{comments}attribute"));
     let verdict = team.run_json(0, "ada", &["verify", &edit]);
     assert_contains(&verdict["warnings"], "only with `--message`");
     team.run_json(2, "bob", &["rollout", "--verdict", &get_text(&verdict["request_id"])]);
     team.run_json(0, "bob", &["rollout", "--verdict", &team.request_change("ada", &edit, &["-m", "Comment"])]);
     assert!(team.read_policy() == comments + POLICY);
+}
+
+#[test]
+fn concurrent_rollouts_of_one_request_make_one_version() {
+    let team = Team::start();
+    let id = team.request_change("ada", &team.block_prefix("198.51.100.0/24"), &[]);
+    let roll_out = || team.run_command("bob", &["rollout", "--verdict", &id]).status;
+    let mut statuses =
+        std::thread::scope(|scope| [(); 6].map(|()| scope.spawn(roll_out)).map(|thread| thread.join().unwrap()));
+    statuses.sort_unstable();
+    assert_eq!(statuses, [0, 1, 1, 1, 1, 1]);
+    assert_eq!(team.read_newest_version()["version"], 2);
 }
