@@ -27,7 +27,9 @@ worker, an optimized test build, a machine at a load of 200):
 
 Wrong guess: that work beside the dry run is free. The first form was a `BlobPatch`, which builds and frees a tree with 10,000 children.
 `perf` gave it 9 ms, 5.5% of the leader's CPU time for a verdict, and the leader is what limits a burst. A policy is now kept as a `PolicyEdit`,
-which walks the two sorted lists of files once. An inventory already is a tree, and stays a patch.
+which walks the two sorted lists of files once. An inventory already is a tree, and stays a patch. The same 20 edits then took
+263 B at the median and 6.8 kB at most, and the longest wait was 0.07 ms. The CPU time was not profiled again. In 9 alternating pairs, storing a
+verdict took a median of 20 ms with an edit and 24 ms without one, which is noise at that load.
 
 ## Where the list lives
 
