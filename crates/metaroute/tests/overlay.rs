@@ -103,7 +103,10 @@ fn loop_fails_reachable_and_is_a_finding_of_the_gate() {
 
     let gate: common::Arguments =
         &[&"simulate", &policy, &"--network", &crossed.path(), &"--base-network", &aligned.path(), &"--gate"];
-    let findings = &run_json(1, &[gate, &[&"--allow=loss"]].concat())["findings"];
+    let report = run_json(1, &[gate, &[&"--allow=loss"]].concat());
+    assert_eq!(report["diff"]["origin_changed_count"], 0);
+    assert_contains(&report["diff"]["samples"].to_string(), "on the old path is removed");
+    let findings = &report["findings"];
     assert_eq!(
         (findings.as_array().unwrap().len(), &findings[0]["kind"], &findings[0]["count"]),
         (1, &"loop".into(), &2.into())

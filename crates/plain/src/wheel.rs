@@ -150,13 +150,13 @@ impl fmt::Display for DisputeWheel {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let interval = if self.period == 1 { "round".to_owned() } else { format!("{} rounds", self.period) };
         writeln!(formatter, "{} oscillates: its routes repeat every {interval}.", self.prefix)?;
-        let rule = match self.rim.iter().any(|entry| entry.is_pivot) {
-            true => "each pivot prefers its route through the next pivot",
-            false => "a MED eliminates a route at one, which changes what the other advertises",
+        let (rule, other_role) = match self.rim.iter().any(|entry| entry.is_pivot) {
+            true => ("each pivot prefers its route through the next pivot", "relay"),
+            false => ("a MED eliminates a route at one, which changes what the other advertises", "reflector"),
         };
         write!(formatter, "Dispute wheel of {} routers; {rule}:", self.rim.len())?;
         for RimRouter { router, is_pivot, preferred, alternative } in &self.rim {
-            let role = if *is_pivot { "pivot" } else { "relay" };
+            let role = if *is_pivot { "pivot" } else { other_role };
             let alternative = alternative.as_ref().map_or("prohibited".to_owned(), RimRoute::to_string);
             write!(formatter, "\n  {router} ({role})\n    prefers {preferred}\n    to      {alternative}")?;
         }

@@ -186,7 +186,11 @@ impl CauseFinder {
         let (network, other) = (self.get_network(side), self.get_network(1 - side));
         let find_parallel_arc = |arc: ArcId| {
             let [receiver, sender] = [arc, arc.reverse()].map(|arc| self.match_router(side, network.get_receiver(arc)));
-            other.find_arcs(receiver?, sender?).first().copied()
+            other
+                .find_arcs(receiver?, sender?)
+                .iter()
+                .copied()
+                .find(|&own| other.is_session(own) == network.is_session(arc))
         };
         let find_arc = |&arc: &ArcId| {
             match_arc(network, arc, other).or_else(|| find_parallel_arc(arc)).filter(|&arc| other.is_arc_up(arc))

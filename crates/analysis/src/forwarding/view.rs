@@ -247,6 +247,13 @@ impl Forwarding<'_> {
             .map(|view| view.table)
     }
 
+    /// Returns whether the packets that reach `endpoint` loop from there, or go to a router without the route.
+    #[inline]
+    pub(crate) fn is_dead_end(&self, endpoint: RouterId) -> bool {
+        self.tables.iter().any(|view| !view.table.dead_ends().is_empty())
+            && self.find_intact_match(endpoint).is_some_and(|table| table.find_dead_end(endpoint).is_some())
+    }
+
     /// Returns whether the packets that reach `endpoint` return to it.
     pub(crate) fn loops_at(&self, endpoint: RouterId) -> bool {
         self.find_intact_match(endpoint).and_then(|table| table.find_dead_end(endpoint)).is_some_and(|end| end.is_loop)

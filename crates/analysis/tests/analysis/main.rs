@@ -6,6 +6,7 @@ mod diff;
 mod dry_run;
 mod explain;
 mod history;
+mod overlay;
 mod packets;
 mod support;
 mod sweep;

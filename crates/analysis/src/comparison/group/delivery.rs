@@ -123,7 +123,10 @@ impl GroupComparison<'_> {
         };
         let (pair, endpoints) = (self.context.pair, old.get_endpoint(ids[OLD]).zip(new.get_endpoint(ids[NEW]))?);
         if !old.has_several_endpoints(ids[OLD]) && !new.has_several_endpoints(ids[NEW]) {
-            return Some((pair.match_router(NEW, endpoints.1) != Some(endpoints.0), find_owner_change(endpoints)));
+            let has_other_endpoint = pair.match_router(NEW, endpoints.1) != Some(endpoints.0)
+                && !self.forwardings[OLD].is_dead_end(endpoints.0)
+                && !self.forwardings[NEW].is_dead_end(endpoints.1);
+            return Some((has_other_endpoint, find_owner_change(endpoints)));
         }
         let (old_ends, ends) = (old.list_endpoints(ids[OLD]), new.list_endpoints(ids[NEW]));
         let counterparts = ends.clone().map(|end| pair.match_router(NEW, end));
