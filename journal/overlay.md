@@ -33,8 +33,12 @@ The IGP is computed by Dijkstra's algorithm, as a link-state protocol does, for 
 in which no changed arc is or becomes competitive.
 
 **Repair.** A new distance changes no rule. My first plan was a further component with a hash of the exit's tree, so that the
-existing difference would see it. That costs a key word on every route and can collide. Instead the difference marks the
-originations next to such an exit as changed, which withdraws and floods exactly the classes that can use it.
+existing difference would see it. That costs a key word on every route and can collide. Instead the difference compares the
+trees of each origin's exits, and repairs the sessions of the routers whose distance changed. If that is more than one router in 16, it
+marks the originations as changed, which withdraws and floods the classes that can use them. The first version always did that.
+
+The threshold is not tuned. On the [carrier of 6,000 routers](../docs/performance.md#ibgp), one link between regions changes 2.5% of the
+routes of the full mesh, in 0.6 s. With reflectors it costs 7 billion route changes and 17 s, three times a convergence from empty tables.
 
 **Packets.** A *packet table* has the same format as a table of routes, with the IGP's next hops in place of the sessions. All folds
 of the analyses assume that paths end, so a router on a loop or before a router without the route selects `Originated` and is listed
@@ -70,3 +74,7 @@ A route map cannot multiply, so a neighbor's own MED leaves no room for that, an
 
 The first comparison with real routers found one difference, in the test: after a partition of the IGP, FRR keeps a session until its
 hold timer of 180 s expires.
+
+Further seeds found two more, and [both are documented](../docs/frr.md#differences-from-the-simulation). In overlay seed 13, two routes
+of one exit tie, and with add-path another router selects the other one. In route-map seed 17, a session with `maximum-prefix 2` stayed up
+with 3 prefixes in one of two runs. Two bare `bgpd` 8.4 processes confirmed that it closes only at the next update, so the test drops such limits.

@@ -6,7 +6,7 @@ mod comparison;
 mod lab;
 
 use common::{get_repository_path, run_command, write_file};
-use comparison::{Comparison, export_policy};
+use comparison::{Comparison, exceeds_prefix_limit_by_one, export_policy};
 use lab::can_run_frr;
 use metaroute_network::NetworkFiles;
 use metaroute_testing::{OverlayCase, create_rng, for_each_seed, generate_external_network, generate_external_policy};
@@ -62,8 +62,12 @@ fn frr_agrees_on_random_route_maps() {
                 "do { remove 1:2, insert 1:2:3, if route.communities has 1:2 then insert 9:9 else keep }",
             );
         eprintln!("{source}");
-        Comparison::start(&write_file(&directory, "policy.mr", source), &generate_external_network(rng))
-            .assert_agreement();
+        let (policy, mut files) = (write_file(&directory, "policy.mr", source), generate_external_network(rng));
+        // FRR 8.4 tests the limit before it counts a route, so with one prefix too many the result depends on later updates.
+        if exceeds_prefix_limit_by_one(&policy, &files) {
+            files.links = files.links.replace("max_prefixes", "unused");
+        }
+        Comparison::start(&policy, &files).assert_agreement();
     });
 }
 
