@@ -54,3 +54,18 @@ figures are from the first run of [planes](planes.md), on other machines, and th
 | a prepend toward a customer | 0.76; 1.6 | 0.42 | 0.51; 1.3 | 0.24 |
 | a prepend of a customer's own prefixes | 0.74; 2.5 | 0.35 | 0.57; 1.5 | 0.29 |
 | a MED that changes no route | | 0.07 | 0.01; 0.2 | 0.05 |
+
+## A worker that keeps restarting
+
+The question needed quiet machines: four workers on eight cores, 6,000 routers with a BGP policy, and one worker killed every 20 s and started 2 s later. A rollout
+waits for the active table, which converged first for the loss and then for the return. The first run since a stable state now yields to a peer that is ready in its
+first half. One run of each build, on different machines. The earlier build also lacks the other changes since "Call a shard's input to the start of a convergence a vote".
+
+| seconds | before | after |
+|---|--:|--:|
+| one edit without restarts: the median of 8 | 0.5 | 0.4 |
+| rollouts that were deployed in 80 s of restarts | 11 | 22 |
+| those that met a restart | 13 to 22 | 8.7 to 11.6 |
+| one more link in the inventory: without restarts; with them | 7.0; 32.8 | 4.2; 14.1 |
+
+A rollout that meets a restart still waits for the worker's compilation and for its shard's convergence from empty tables.
