@@ -15,6 +15,8 @@ use std::sync::Arc;
 
 /// A rule that lacks a route tries this many times as many witnesses in the next round.
 const WITNESS_GROWTH_FACTOR: usize = 16;
+/// A model keeps at most this many times the witnesses that it needs.
+const MAX_WITNESS_EXCESS_FACTOR: usize = 2;
 
 /// The rules of one model, which do not depend on its routes.
 #[derive(Default)]
@@ -34,7 +36,7 @@ pub(crate) struct Rule {
 /// The routes that have decided the rules of a model.
 pub(crate) struct Witnesses {
     pub(crate) simulation: Simulation,
-    /// By rule: the number of its first candidates that suffice. That is all, if some router has none of their routes.
+    /// By rule: the number of its first candidates that are simulated. That is all, if some router has none of their routes.
     counts: Vec<usize>,
 }
 
@@ -114,7 +116,7 @@ impl Rule {
     }
 
     /// Removes those of `routers` that have a route to one of `witnesses` which passes the rule's test. `get_table` returns
-    /// the table of a class of `simulation`. Returns the number of witnesses up to the last one that was needed.
+    /// the table of a class of `simulation`. Returns the number of witnesses up to the last one that was needed, or to the first.
     pub(crate) fn remove_satisfied_routers(
         &self,
         (simulation, block): (&Simulation, &mut Block),
@@ -142,7 +144,7 @@ impl Rule {
                 passed == 0
             });
         }
-        if routers.is_empty() { needed_count } else { witnesses.len() }
+        if routers.is_empty() { needed_count.max(1).min(witnesses.len()) } else { witnesses.len() }
     }
 }
 
@@ -169,7 +171,11 @@ impl Model {
             let (suppressions, needed_counts) = evaluate_rules(&simulation, &mut counts);
             match suppressions {
                 Some(suppressions) if suppressions == model.bindings().suppressions() => {
-                    return model.with_witnesses(Witnesses { simulation, counts: needed_counts });
+                    // The next model derives its classes much faster if it has the same witnesses.
+                    if counts.iter().sum::<usize>() <= MAX_WITNESS_EXCESS_FACTOR * needed_counts.iter().sum::<usize>() {
+                        return model.with_witnesses(Witnesses { simulation, counts });
+                    }
+                    counts = needed_counts;
                 }
                 Some(suppressions) => model = Arc::new(model.with_suppressions(suppressions)),
                 None => {}
