@@ -30,3 +30,20 @@ path, which shards and `explain` recompute, would depend on the state.
 `discard` reads the selected route, so it cannot be a component, whose conditions read the route before extension. It could have been
 maintained like ties, in the kernel's repair, exceptions and translation. A pass after each convergence is one mechanism
 instead of four, and a screen on the prefix and the originated tags keeps it off nearly all classes.
+
+## Results
+
+`benchmark_slice` on a workload with 6,000 routers, with 1,000 added aggregates and one `discard` rule. The table has the time to build
+the model on one thread, which each worker spends for each verdict: medians of 3 alternating runs in ms, on a loaded machine.
+
+| verdict | without the rules | first version | witnesses kept |
+|---|--:|--:|--:|
+| The base | 225 | 1,110 | 1,149 |
+| Customer's community | 7 | 64 | 40 |
+| Session drain | 2 | 85 | 50 |
+| Router drain | 5 | 102 | 72 |
+| Wide change of preference | 32 | 388 | 332 |
+
+The first version dropped the witnesses that it did not need from each model, so the next one partitioned its classes again.
+What remains for a small edit is mostly one block load for each rule. A rule whose witnesses the change cannot affect needs none, which
+is not built. This cost does not fall with more workers.
