@@ -77,4 +77,5 @@ hold timer of 180 s expires.
 
 Further seeds found two more, and [both are documented](../docs/frr.md#differences-from-the-simulation). In overlay seed 13, two routes
 of one exit tie, and with add-path another router selects the other one. In route-map seed 17, a session with `maximum-prefix 2` stayed up
-with 3 prefixes in one of two runs. Two bare `bgpd` 8.4 processes confirmed that it closes only at the next update, so the test drops such limits.
+with 3 prefixes in one of two runs. Two bare `bgpd` 8.4 processes confirmed that it closes only at the next update. Seed 0 failed once
+in CI for the same reason, so the random test now has no limits.

@@ -38,16 +38,6 @@ pub(crate) fn export_policy(policy: &Path, files: &NetworkFiles) -> (TempDir, cr
     (directory, output)
 }
 
-/// Returns whether a session accepts exactly one prefix more than its `max_prefixes`.
-pub(crate) fn exceeds_prefix_limit_by_one(policy: &Path, files: &NetworkFiles) -> bool {
-    let policy = Arc::new(compile(&Sources::load(policy).unwrap()).unwrap());
-    let model = Model::new(policy, files.parse().unwrap()).unwrap();
-    model.network().list_session_warnings(model.bindings()).any(|warning| {
-        let (count, limit) = warning.split(' ').filter_map(|word| word.parse::<u64>().ok()).collect_tuple().unwrap();
-        count == limit + 1
-    })
-}
-
 impl Comparison {
     pub(crate) fn start(policy: &Path, files: &NetworkFiles) -> Self {
         let (directory, output) = export_policy(policy, files);

@@ -6,7 +6,7 @@ mod comparison;
 mod lab;
 
 use common::{get_repository_path, run_command, write_file};
-use comparison::{Comparison, exceeds_prefix_limit_by_one, export_policy};
+use comparison::{Comparison, export_policy};
 use lab::can_run_frr;
 use metaroute_network::NetworkFiles;
 use metaroute_testing::{OverlayCase, create_rng, for_each_seed, generate_external_network, generate_external_policy};
@@ -63,12 +63,20 @@ fn frr_agrees_on_random_route_maps() {
             );
         eprintln!("{source}");
         let (policy, mut files) = (write_file(&directory, "policy.mr", source), generate_external_network(rng));
-        // FRR 8.4 tests the limit before it counts a route, so with one prefix too many the result depends on later updates.
-        if exceeds_prefix_limit_by_one(&policy, &files) {
-            files.links = files.links.replace("max_prefixes", "unused");
-        }
+        // Whether FRR closes a session near its limit depends on the order of updates, and a closed one stays closed.
+        files.links = files.links.replace("max_prefixes", "unused");
         Comparison::start(&policy, &files).assert_agreement();
     });
+}
+
+#[test]
+fn max_prefixes_becomes_the_maximum_prefix_of_its_session() {
+    let example = get_repository_path("examples/carrier");
+    let (directory, output) = export_policy(&example.join("reflectors.mr"), &NetworkFiles::read(&example).unwrap());
+    output.assert_status(0);
+    let entries = std::fs::read_dir(directory.path().join("frr")).unwrap();
+    let text: String = entries.map(|entry| std::fs::read_to_string(entry.unwrap().path()).unwrap()).collect();
+    assert_eq!(text.matches(" maximum-prefix 10\n").count(), 3);
 }
 
 #[test]
