@@ -27,3 +27,20 @@ We had guessed that the copies of the prefix and origin tables were a large part
 
 A new epoch still binds all attributes for two models, the base and the edit without events, and visits each class of the share once to inherit its summary. The comparison without
 events remains, since the gate promises it. After a day of events most prefixes differ between the two states, so it then shares few tables and approaches the cost of the first.
+
+## Results on a cluster
+
+Three controllers and four workers shared 8 cores of an otherwise idle machine, with the BGP workload and a feed of 30 events a second. Each cell is the range of three runs, in seconds.
+Single requests are medians, and bursts are the slowest request. The goal of 1.5 times the time without a feed is missed.
+
+| | no feed | feed | feed, after 110,000 events |
+|---|---|---|---|
+| one verdict | 0.11 to 0.18 | 0.42 to 0.57 | 0.70 to 0.75 |
+| 20 verdicts | 3.1 to 3.3 | 5.9 to 7.1 | 21 to 32 |
+| one rollout | 0.41 to 0.44 | 0.70 to 0.83 | 1.1 to 1.3 |
+| 20 rollouts | 6.2 to 6.6 | 8.3 to 10.4 | 16 and 20; one run reached the limit of 140 s first |
+| longest wait of an event | | 1.1 to 1.2 | 3.0 to 12.1 |
+| size of a verdict | 43 KiB | 52 KiB | 53 KiB |
+
+After 110,000 events, two of the nine single rollouts took 15 and 24 s. We have not profiled that case. Injecting those events in batches of 5,000 took 27 to 30 s, and injecting 2.6 million
+did not finish in 140 s, so a day of events is unmeasured.
