@@ -48,6 +48,8 @@ fn plan_unchanged_policy(snapshot: &Snapshot) -> ApiResult<()> {
     let Snapshot { intent, .. } = snapshot;
     let edit = Edit { policy: Some(intent.policy.clone().into()), is_dry_run: true, ..Edit::default() };
     let (policy, assertions) = (snapshot.resolve_edit(edit)?.policy, intent.parse_assertions(None)?);
-    intent.plan_dry_run(policy, Default::default(), assertions, &Default::default(), None);
+    intent.plan_dry_run(policy, Default::default(), assertions, &Default::default(), None).prepare_explanation();
+    // The job of an edit has a patch of this.
+    drop(snapshot.state.get_committed_policy().and_then(|policy| policy.compile_policy()));
     Ok(())
 }

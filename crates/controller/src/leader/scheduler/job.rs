@@ -37,7 +37,7 @@ const WHOLE: usize = 0;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Urgency {
-    /// Idle holders repeat the share only if its worker has other tasks too.
+    /// Idle holders repeat the share only if it is long, or its worker has other tasks too.
     #[default]
     OnTime,
     /// An idle holder repeats it, and a second one if the first has other tasks too.
@@ -341,12 +341,12 @@ impl ScheduledJob {
     /// Lists the shares that `helper` could repeat.
     pub(super) fn list_offers(&self, helper: WorkerId, workers: &Workers) -> impl Iterator<Item = Offer> {
         self.helped_shares.get(&helper).into_iter().flatten().filter_map(move |&index| {
-            let Share { parts, urgency, .. } = &self.shares[index];
+            let Share { parts, urgency, is_long, .. } = &self.shares[index];
             let count_tasks = |&id: &WorkerId| workers.get(id).map_or(0, |worker| worker.queue.count_tasks());
             let load = count_tasks(&parts.first()?.workers[0]);
             let ids = if parts.len() == 1 { &[][..] } else { &parts[find_open_part(parts, helper)?].workers };
             let is_useful = match urgency {
-                Urgency::OnTime => ids.is_empty() && load > 1 && !self.is_chained(WHOLE),
+                Urgency::OnTime => ids.is_empty() && (load > 1 || *is_long) && !self.is_chained(WHOLE),
                 Urgency::Late => ids.iter().all(|id| count_tasks(id) > 1),
                 Urgency::Overdue | Urgency::Stalled => true,
             };

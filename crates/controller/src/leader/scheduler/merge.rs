@@ -11,6 +11,9 @@ use rayon::prelude::*;
 use super::Rank;
 use crate::leader::{Input, JobPlan};
 
+/// Each thread has its own sums for all routers and links, which are added at the end.
+const MIN_RESULTS_PER_THREAD: usize = 16;
+
 /// An encoded [`JobOutput`], with the time of its arrival.
 pub(super) type TaskResult = (Duration, Bytes);
 
@@ -42,7 +45,8 @@ impl MergeTask {
             output.set_finish_time(time);
             Ok(output)
         };
-        let outputs = self.output.into_par_iter().map(Ok).chain(self.results.into_par_iter().map(decode_result));
+        let results = self.results.into_par_iter().with_min_len(MIN_RESULTS_PER_THREAD).map(decode_result);
+        let outputs = self.output.into_par_iter().map(Ok).chain(results);
         let output = outputs.try_reduce_with(merge_pair).expect("a merge has a result").and_then(|mut output| {
             self.completed_plan.iter().try_for_each(|plan| plan.explain_changes(&mut output)).map(|()| output)
         });
