@@ -77,8 +77,36 @@ the paused worker cost 10.9 s. So we built the best row, and divide only long ta
 The price is a third copy of the tables and of their background updates, and that a lost worker's share now goes to two workers instead of eight. A single wide edit beside a dead worker should therefore
 take up to 1.8 times as long as without the fault, against 1.1 times. In the seeded simulator, one verdict beside a worker at a sixth of its speed takes under 0.27 s, against 0.13 with its exclusion.
 
+## Runs on 136 machines
+
+Each column is one run on other machines, whose speeds differ: the leader's was visibly slow in run 2. Run 1 has the changes to the leader and the client, and run 2 the three copies and the check of list edits.
+In run 3, idle holders also divide a long task before it is late, because the wide edit had ended run 2's burst a second after 90% of the workers. Runs 2 and 3 include a faster compiler and kernel, so
+the gain is not the scheduler's alone: the mean worker's busy time fell from 2.9 to 1.9 s.
+
+| seconds | before | run 1 | run 2 | run 3 | goal |
+|---|--:|--:|--:|--:|--:|
+| one verdict, the medians of two sets of 10 | 0.47 | 0.48; 0.57 | 0.59; 0.43 | 0.41; 0.55 | 0.3 |
+| the same after a colleague's rollout | 0.55 | 0.56 | 0.51 | 0.52 | 0.3 |
+| the slowest of 20 | 4.9 | 4.8 | 4.8 | 3.3 | 3 |
+| half; 90%; all of its workers have finished | 3.6; 4.9; 4.9 | 3.9; 4.3; 4.7 | 3.2; 3.7; 4.7 | 2.4; 2.8; 3.2 | |
+| the slowest of 20 on an old base, in two bursts | 7.6; 8.2 | 6.7; 4.7 | 3.9; 3.5 | 3.4; 4.0 | 3 |
+| the same with a worker at a sixth of its speed | | 4.5; 6.4 | 3.3; 4.1 | 3.4; 4.8 | 5 |
+| the same with a worker paused | 8.5 | 10.8 | 5.1 | 6.7 | 5 |
+| the same with the leader killed | | 7.3 | 8.2 | 6.4 | 5 |
+
+In runs 2 and 3, the digests of one small and one wide edit equal those of the reference. What remains, from run 3:
+
+- **One verdict is no faster.** Its stages take these ms: read 43, send and receive 37, compile 40, prove, merge and plan 31, the workers 175, judge 21, store 21. It waits for the slowest of 136 machines.
+- **A burst ends with the wide edit,** whose shares finished 1.6, 2.1 and 2.7 s after their dispatch (half, 90%, all).
+- **On an old base, the leader is the limit.** It needs 11 to 13 s of CPU on 4 cores: 3.6 for two compilations of each edit, 1.6 for the merge checks, 1.2 for the results and 0.9 for the tunnel. The followers are idle, and could run the checks.
+- **With the paused worker,** the workers had finished after 4.3 s. The check of an RPKI refresh waited for 1.6 s on the leader, and then took 2.7.
+- **With the leader killed,** the clients reach the new one after 1.7 s, and start again.
+
+Two load tests ran on one busy machine. In the first, a slow or dead worker changed the slowest verdict of a warm burst from 3.6 s to 3.8 and 3.5. In the second, 200 clients in a closed loop completed 94% as many verdicts
+as 20 clients. An open arrival rate of 30 a second, four times the capacity, still collapses: at most 70 of 750 passed, and the binary from before this work fails too. The clients shared the cluster's four cores there.
+
 ## 1,000 workers
 
 With 400 real workers and a small network on one machine, the idle leader used 0.08 cores, and a rollout 0.5 s of CPU. The visits of all workers in a tick were 4% of the idle cost, so they stay. Over a third
 was system calls, many of them to wake the leader's thread for each status. A repeated status now waits in the queue for the next tick, and so does the reaction to any status of a standby.
-The periodic directives are spread over five ticks.
+The periodic directives are spread over five ticks. The cost after these changes was not measured, and a changed roster or directive still goes to every worker.
