@@ -109,4 +109,5 @@ as 20 clients. An open arrival rate of 30 a second, four times the capacity, sti
 
 With 400 real workers and a small network on one machine, the idle leader used 0.08 cores, and a rollout 0.5 s of CPU. The visits of all workers in a tick were 4% of the idle cost, so they stay. Over a third
 was system calls, many of them to wake the leader's thread for each status. A repeated status now waits in the queue for the next tick, and so does the reaction to any status of a standby.
-The periodic directives are spread over five ticks. The cost after these changes was not measured, and a changed roster or directive still goes to every worker.
+The periodic directives are spread over five ticks. In one run afterwards, at another load, the idle leader used 0.06 cores, and a rollout 0.5 s as before.
+A changed roster or directive still goes to every worker.
