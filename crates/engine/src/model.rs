@@ -158,7 +158,13 @@ impl Model {
     pub(crate) fn has_same_discards(&self, other: &Self) -> bool {
         let [own, others] = [self, other].map(|model| model.dependencies.rules.iter().map(|rule| &rule.dependency));
         let has_none = !self.may_discard() && !other.may_discard();
-        has_none || (Arc::ptr_eq(&self.functions.route_tests, &other.functions.route_tests) && own.eq(others))
+        let tests = &self.functions.route_tests;
+        // A list that keeps its slot changes no test, whatever its content.
+        let reads_changed_list = || {
+            let changes = other.compiled_policy().list_table().load_changes(self.compiled_policy().list_table());
+            changes.iter().any(|change| tests.usage.reads_slot(change.key))
+        };
+        has_none || (Arc::ptr_eq(tests, &other.functions.route_tests) && own.eq(others) && !reads_changed_list())
     }
 
     /// Returns the number in proportion to which `arc` gets the traffic that its receiver divides.

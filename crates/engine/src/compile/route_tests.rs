@@ -21,7 +21,7 @@ pub(crate) struct RouteTests {
     /// By index into [`metaroute_policy::Program::route_tests`].
     tests: Vec<RouterPredicates>,
     pub(crate) predicates: Vec<Predicate>,
-    pub(super) usage: Arc<Usage>,
+    pub(crate) usage: Arc<Usage>,
 }
 
 /// The [`RouteTests`] for one layout.

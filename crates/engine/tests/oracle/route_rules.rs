@@ -1,5 +1,9 @@
 //! `discard`, `aggregate` and `advertise`, from empty tables and after each kind of repair.
 
+use std::sync::Arc;
+
+use metaroute_network::NetworkFiles;
+use metaroute_policy::{Sources, compile};
 use metaroute_testing::{RandomCase, for_each_seed, list_pairs};
 use rand::Rng;
 
@@ -44,4 +48,40 @@ fn route_rules_match_the_oracle_after_events_and_policy_changes() {
     });
     println!("{discard_count} discards, {flip_count} flips, {suppressed_aggregate_count} suppressed aggregates");
     assert!(discard_count > 1_000 && flip_count > 100 && suppressed_aggregate_count > 50);
+}
+
+/// A refreshed list keeps its slot, so the rules that read it have the same terms in both versions.
+#[test]
+fn a_refresh_of_a_list_that_only_a_route_rule_reads_takes_effect() {
+    let network = NetworkFiles::<String> {
+        routers: "name\nedge\ncore\nowner\n".into(),
+        links: "router,neighbor\nedge,core\ncore,owner\n".into(),
+        destinations: "prefix,router\n10.0.0.0/8,core\n10.1.0.0/16,owner\n192.0.2.0/24,owner\n".into(),
+        ..NetworkFiles::default()
+    };
+    let network = network.parse().unwrap();
+    for (rule, affected_prefix) in [
+        ("discard router.name == \"core\" and", "10.1.0.0/16"),
+        ("aggregate 10.0.0.0/8 at true from", "10.0.0.0/8"),
+        ("advertise 192.0.2.0/24 at true while 10.1.0.0/16 from", "192.0.2.0/24"),
+    ] {
+        let source = format!(
+            "policy site = filter(distance(max = 9) {{ originate 0  extend add 1 }}) {{
+              {rule} prefix in prefixes(\"list.txt\") exact
+            }}"
+        );
+        let compile_version = |list: &str| {
+            let files = [("main.mr", source.as_str()), ("list.txt", list)];
+            let files = files.into_iter().map(|(name, text)| (name.into(), text.into())).collect();
+            Arc::new(compile(&Sources::new("main.mr", files)).unwrap())
+        };
+        let affected = network.find_destination(&affected_prefix.parse().unwrap()).unwrap();
+        let mut simulation = converge_simulation(&compile_version("203.0.113.0/24\n"), &network);
+        for list in ["203.0.113.0/24\n10.1.0.0/16\n", "203.0.113.0/24\n"] {
+            let model = derive_model(&simulation, &compile_version(list), &network);
+            assert_eq!(simulation.model().list_affected_destinations(&model, &[affected]), [affected], "{rule}");
+            simulation = apply_model(&simulation, model);
+            assert_stable_state(&simulation);
+        }
+    }
 }
