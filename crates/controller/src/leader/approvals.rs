@@ -54,7 +54,19 @@ impl State {
 
     /// Records the approvers in `rollout`, or returns the reason for its refusal.
     pub(super) fn authorize_rollout(&self, rollout: &mut Rollout) -> Result<(), String> {
-        let Some(authorization) = &mut rollout.authorization else {
+        if let Some(authorization) = &mut rollout.authorization
+            && let Some(id) = &authorization.change_request
+        {
+            let request = self.review.require_request(id).map_err(|error| error.message)?;
+            authorization.approvers = self.list_approvers(request);
+            self.check_pending(request)?;
+        }
+        self.check_approvals(rollout)
+    }
+
+    /// Returns why the approval rule refuses `rollout`. The rule and the tokens can change while it is queued.
+    pub(super) fn check_approvals(&self, rollout: &Rollout) -> Result<(), String> {
+        let Some(authorization) = &rollout.authorization else {
             if self.get_active().is_none() || !self.review.needs_approval(!rollout.overrides.is_empty()) {
                 return Ok(());
             }
@@ -70,10 +82,7 @@ impl State {
             ));
         };
         let Some(id) = &authorization.change_request else { return Ok(()) };
-        let request = self.review.require_request(id).map_err(|error| error.message)?;
-        self.check_pending(request)?;
-        authorization.approvers = self.list_approvers(request);
-        match self.count_missing_approvals(request) {
+        match self.review.find_request(id).map_or(0, |request| self.count_missing_approvals(request)) {
             0 => Ok(()),
             count => Err(format!(
                 "change request {id} lacks {}: it needs {REQUIRED_AUTHOR_COUNT} valid named tokens among its author and its \

@@ -48,6 +48,7 @@ impl Rollout {
 
     fn check_preconditions(&self, context: &Context) -> Result<(), String> {
         self.check_version(context.state.get_committed_version())?;
+        context.state.check_approvals(self)?;
         context.intent.map_or(Ok(()), |intent| intent.check_isolation())
     }
 }

@@ -1,6 +1,7 @@
 //! The approval rule, and the history of actions.
 
 use super::*;
+use rustix::process::Signal;
 
 fn get_pending_id(report: &Value) -> String {
     get_text(&report["pending_request"]["id"])
@@ -29,6 +30,30 @@ fn the_rule_for_overrides_leaves_other_changes_free() {
     team.run_json(0, "admin", &["token", "revoke", "bob"]);
     assert_contains(&team.run_json(1, "ada", &["rollout", "--verdict", &id])["reason"], "lacks 1 approval");
     assert_eq!(team.run_json(0, "ada", &["status"])["committed_version"], 2);
+}
+
+#[test]
+fn a_queued_rollout_is_refused_when_the_rule_tightens_or_its_approver_is_revoked() {
+    let team = Team::start();
+    let edit = team.block_prefix("198.51.100.0/24");
+    let id = team.request_change("ada", &edit, &[]);
+    team.run_json(0, "bob", &["request", "approve", &id]);
+    let worker = team.cluster.get_node("worker-1");
+    let cases: [(&[&str], &[&str], &str); 2] = [
+        (&["rollout", &edit], &["approval", "require", "all"], "every change needs a second author"),
+        (&["rollout", "--verdict", &id], &["token", "revoke", "bob"], "lacks 1 approval"),
+    ];
+    for (rollout_arguments, admin_arguments, expected_reason) in cases {
+        signal_node(&worker, Signal::STOP);
+        std::thread::scope(|scope| {
+            let rollout = scope.spawn(|| team.run_json(1, "ada", rollout_arguments));
+            wait_until(|| team.run_json(0, "admin", &["status"])["rollouts"] != json!([]));
+            team.run_json(0, "admin", admin_arguments);
+            signal_node(&worker, Signal::CONT);
+            assert_contains(&rollout.join().unwrap()["reason"], expected_reason);
+        });
+    }
+    assert_eq!(team.run_json(0, "ada", &["status"])["committed_version"], 1);
 }
 
 #[test]

@@ -239,10 +239,12 @@ fn a_large_edit_is_kept_only_with_a_message() {
 fn concurrent_rollouts_of_one_request_make_one_version() {
     let team = Team::start();
     let id = team.request_change("ada", &team.block_prefix("198.51.100.0/24"), &[]);
+    team.run_json(0, "bob", &["request", "approve", &id]);
     let roll_out = || team.run_command("bob", &["rollout", "--verdict", &id]).status;
     let mut statuses =
         std::thread::scope(|scope| [(); 6].map(|()| scope.spawn(roll_out)).map(|thread| thread.join().unwrap()));
     statuses.sort_unstable();
     assert_eq!(statuses, [0, 1, 1, 1, 1, 1]);
+    assert_eq!(team.run_json(1, "bob", &["rollout", "--verdict", &id])["authorization"]["approvers"], json!(["bob"]));
     assert_eq!(team.read_newest_version()["version"], 2);
 }
