@@ -1,8 +1,10 @@
 //! What a restore changes in the state of a backup.
 
+use std::sync::Arc;
+
 use metaroute_api::ApiResult;
 use metaroute_consensus::{Counters, Record};
-use metaroute_protocol::{Verdict, VerdictState, WorkerId};
+use metaroute_protocol::{RequestState, Verdict, VerdictState, WorkerId};
 
 use super::{RESTORED_TOKENS_KEY, Rollout, State, Tokens, decode_json, encode_json, format_rollout_key};
 
@@ -14,6 +16,8 @@ pub struct RestoreSummary {
     pub tokens: Vec<String>,
     /// The request IDs of the rollouts that the backup had not committed.
     pub refused_rollouts: Vec<String>,
+    /// The IDs of the change requests that were open at the backup.
+    pub open_requests: Vec<String>,
     pub workers: Vec<WorkerId>,
 }
 
@@ -36,6 +40,11 @@ impl State {
         };
         let mut records =
             Vec::from_iter(self.rollouts.extract_if(.., |rollout| rollout.record.is_none()).map(refuse_rollout));
+        // Any open change request may have been closed, or deployed and rolled back.
+        for request in self.review.requests.iter_mut().filter(|request| request.state == RequestState::Open) {
+            Arc::make_mut(request).approvals.clear();
+            summary.open_requests.push(request.id.clone());
+        }
         // Any token may have been revoked.
         let mut tokens: Tokens = suspended_tokens.map(decode_json).transpose()?.unwrap_or_default();
         tokens.append(&mut self.tokens);

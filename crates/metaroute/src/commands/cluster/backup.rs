@@ -125,13 +125,14 @@ fn print_restore(
     (config, restored_count): (&ClusterConfig, usize),
     output: Output,
 ) -> anyhow::Result<()> {
-    let RestoreSummary { version, tokens, refused_rollouts, workers } = summary;
+    let RestoreSummary { version, tokens, refused_rollouts, open_requests, workers } = summary;
     let is_missing = |id: &NodeId| !workers.iter().any(|&worker| NodeId::from(worker) == *id);
     let missing_workers = Vec::from_iter(config.get_nodes(Role::Worker).map(|node| node.id).filter(is_missing));
     let report = json!({
         "version": version,
         "tokens": tokens,
         "refused_rollouts": refused_rollouts,
+        "open_requests": open_requests,
         "missing_workers": missing_workers,
         "previous_databases": retired_paths,
     });
@@ -147,6 +148,13 @@ fn print_restore(
         lines.extend(
             refused_rollouts.iter().map(|id| format!("Refused rollout {id}, which was in progress at the backup.")),
         );
+        if !open_requests.is_empty() {
+            lines.push(
+                "The open change requests have no approvals now, because they may have been closed after the backup. \
+                 Run `request list`, then `request approve ID` or `request close ID`."
+                    .to_owned(),
+            );
+        }
         lines.extend(describe_unconfirmed_tokens(tokens));
         lines.extend(retired_paths.iter().map(|path| format!("Kept a previous database as {}.", path.display())));
         lines.join("\n")

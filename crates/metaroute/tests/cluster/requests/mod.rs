@@ -178,7 +178,7 @@ fn a_finding_that_the_review_did_not_cover_refuses_the_rollout() {
 }
 
 #[test]
-fn a_request_with_an_inventory_and_its_approval_survive_a_restore() {
+fn a_request_with_an_inventory_survives_a_restore_but_needs_a_new_approval() {
     let team = Team::start();
     team.run_json(0, "admin", &["approval", "require", "all"]);
     let edit = team.edit_file("network/links.csv", "source,a,1", "source,a,50");
@@ -191,11 +191,16 @@ fn a_request_with_an_inventory_and_its_approval_survive_a_restore() {
     assert_eq!(team.run_json(0, "bob", &["verify", &opened])["inventory_diff"]["links"]["changed_count"], 1);
 
     team.run_json(0, "admin", &["cluster", "backup", "--out=backup"]);
+    let open_ids = team.list_open_ids();
+    team.run_json(0, "bob", &["request", "close", &id]);
     team.cluster.run_lifecycle("down", &[]).assert_status(0);
-    team.cluster.run_lifecycle("restore", &[&team.cluster.directory.path().join("backup")]).assert_status(0);
+    let report = team.run_json(0, "admin", &["cluster", "restore", "backup", "--data-dir=."]);
     team.cluster.run_lifecycle("up", &[]).assert_status(0);
     assert_contains(&team.run_json(1, "admin", &["rollout", "--verdict", &id])["reason"], "lacks 2 approvals");
     team.run_json(0, "admin", &["token", "confirm", "ada", "bob"]);
+    assert_contains(&team.run_json(1, "ada", &["rollout", "--verdict", &id])["reason"], "lacks 1 approval");
+    assert_eq!(report["open_requests"], json!([&id, &open_ids[0]]));
+    team.run_json(0, "bob", &["request", "approve", &id]);
     let verdict = team.run_json(0, "ada", &["rollout", "--verdict", &id]);
     assert_eq!(verdict["inventory_diff"]["links"]["changed_count"], 1);
 }
