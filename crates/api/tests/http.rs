@@ -185,6 +185,7 @@ fn error_without_a_leader_describes_each_controller() {
     for expected in ["controller-1: running, but not the leader", "controller-2: the connection to http://127.0.0.1:"] {
         assert!(error.message.contains(expected), "{error}");
     }
+    assert!(error.message.ends_with("Start it, with an empty disk if its own is lost."), "{error}");
 }
 
 #[test]

@@ -168,5 +168,13 @@ fn create_no_leader_error(answers: &BTreeMap<NodeId, Probe>) -> ApiError {
         Probe::Leader(_) | Probe::Follower(_) => format!("\n  {id}: running, but not the leader"),
     };
     let details: String = answers.iter().map(describe_answer).collect();
-    ApiError::unavailable(format!("the cluster is unreachable: no controller is the leader{details}"))
+    let is_down = |probe: &Probe| matches!(probe, Probe::Failed(_) | Probe::Silent);
+    let has_follower = answers.values().any(|probe| matches!(probe, Probe::Follower(None)));
+    let advice = match has_follower && answers.values().any(is_down) {
+        true => {
+            "\nThe running controllers may wait for one that is down. Start it, with an empty disk if its own is lost."
+        }
+        false => "",
+    };
+    ApiError::unavailable(format!("the cluster is unreachable: no controller is the leader{details}{advice}"))
 }
