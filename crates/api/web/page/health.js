@@ -51,7 +51,10 @@ export function assessRegions({ regions, links }, overloads) {
 }
 
 /** @param {Region} region */
-export const formatVersions = (region) => region.versions.map((version) => `v${version}`).join(" ") || "no version";
+const formatVersions = (region) => region.versions.map((version) => `v${version}`).join(" ") || "no version";
+
+/** Keeps the last 4 digits of a long version, such as one after a restore. @param {Region} region */
+export const abbreviateVersions = (region) => formatVersions(region).replaceAll(/\d{2,}(\d{4})/g, "…$1");
 
 /** @param {RegionHealth} region */
 export const describeRegion = (region) =>

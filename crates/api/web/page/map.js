@@ -1,7 +1,7 @@
 // Draws the regions and the links between them.
 
 import { createButton, createElement, createScrollArea, createShape, setContent } from "./dom.js";
-import { assessRegions, describeRegion, formatVersions } from "./health.js";
+import { abbreviateVersions, assessRegions, describeRegion } from "./health.js";
 import { computeGridLayout } from "./layout.js";
 import { formatUrl } from "./location.js";
 
@@ -82,7 +82,8 @@ export class RegionMap {
       return this.#drawLink(ends, tone, `${region} – ${neighbor}: ${up_count} of ${link_count} links up`);
     });
     const regions = this.regions.map((region, index) => {
-      const shape = this.#drawRegion(index, region.tone, region.state === "up" ? formatVersions(region) : region.state);
+      const caption = region.state === "up" ? abbreviateVersions(region) : region.state;
+      const shape = this.#drawRegion(index, region.tone, caption);
       return createShape("a", { href: formatUrl("#network", { region: region.name }) }, shape);
     });
     return this.#createDrawing(links, regions);

@@ -14,7 +14,7 @@ export function showStatus(status) {
     .map((node) => [
       node.id,
       [createBadge(node.state), " ", node.is_leader && createBadge("leader"), " ", node.error],
-      node.version,
+      node.version?.toString(),
       node.role === "worker" && node.router_count,
     ]);
   nodeTable.showRows(nodes);
@@ -34,7 +34,7 @@ export const showTotals = (status, { regions, links }) => {
   };
   setContent(
     getElement("totals"),
-    createTile("Deployed version", status.deployed_version),
+    createTile("Deployed version", String(status.deployed_version)),
     createHealthTile(
       "Live routers",
       regions.map((region) => [region.live_router_count, region.routers.length]),

@@ -428,4 +428,10 @@ test("a base that a restore discarded is refused, before and after a reload", as
   }
   await clickButton("Load the newest version");
   assert.match(await readSource(), /11\.0\.0\.0/);
+
+  // The version now has 13 digits.
+  const newestVersion = String((await readNewestVersion()).version);
+  await openView("Network");
+  await waitForText(".region text", new RegExp(`^v…${newestVersion.slice(-4)}$`));
+  await waitForText("#totals .tile", newestVersion);
 });
