@@ -15,8 +15,11 @@ The gate never admitted doubt. It took any cell that is no number for an identif
 | Also the position of the row. | Right for the export and the merge, but the order of rows must not change a verdict. |
 | An ID, equal cells, then evidence that no column contradicts. | **Chosen.** No column has a weight. Only the export and the merge count the position, and they require it. |
 
-In doubt, the export and the merge refuse. The gate compares the links as new ones and asks for an ID in a warning: that can only add
-findings, and a refusal would block the edit even where no link is overloaded. It still pairs them to measure the moved traffic.
+In doubt, the export and the merge refuse. The gate compares the links as new ones and asks for an ID in a warning, because a refusal
+would block the edit even where no link is overloaded. It still pairs them to measure the moved traffic.
+
+The first guess was that this can only add findings. Of 392 random edits of two or three links, 6 were refused only without IDs, but 4 only
+with them: a new link may be overloaded if it relieves another. In those 4 the highest utilization between the two routers did not rise.
 
 The engine needs no identity, because a repair compares what two matched arcs do. It uses the matcher only if a bundle changes its size
 and the match keeps the order, on which ties depend.

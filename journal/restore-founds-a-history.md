@@ -28,6 +28,15 @@ need an operator before rollouts continue.
 | Unix seconds | A small cluster deploys several versions a second, so a quick second restore repeats them. |
 | Unix milliseconds, or the highest known number plus 1,000 | **Chosen.** It costs 13 digits. It needs either a correct clock or one surviving disk. |
 
+## Change requests
+
+A request that was closed after the backup returned with its approvals, and `rollout --verdict` deployed it.
+
+| option | result |
+|---|---|
+| Close every open request. | Not built. Each author would have to verify again, although few requests were declined. |
+| Keep them open, and drop their approvals. | **Chosen.** As with tokens, someone must confirm what the discarded history may have ended. |
+
 ## What users lose
 
 Consecutive numbers, workers that stay members although the backup lacks them, and a backup that replaces a file with a discarded version.
