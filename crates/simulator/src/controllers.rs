@@ -27,6 +27,9 @@ use crate::route_checks::Intent;
 
 pub(crate) type Cluster = crate::cluster::Cluster<Controllers>;
 
+/// The longest delay of a step that the leader's thread waits for.
+const MAX_STEP_SECONDS: f64 = 0.05;
+
 #[derive(Clone, Default)]
 struct Archive {
     records: Arc<Mutex<BTreeMap<String, Bytes>>>,
@@ -70,6 +73,8 @@ pub(crate) struct Controllers {
     pub(crate) chunk_byte_count: u64,
     /// Every job that leaders have sent.
     pub(crate) sent_jobs: Vec<(WorkerId, JobRequest)>,
+    /// The additional duration of each merge, proof and merge check.
+    pub(crate) resolve_delay: Duration,
     initial_worker_count: u32,
     settings: Settings,
     position: LogPosition,
@@ -252,7 +257,8 @@ impl Cluster {
             }
             Output::Resolve(task) => {
                 let input = task.resolve_edit(&self.leader.archive);
-                self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
+                let delay = self.draw_duration(MAX_STEP_SECONDS) + self.leader.resolve_delay;
+                self.schedule_callback(delay, move |cluster| _ = cluster.drive_leader(term, Some(input)));
             }
             Output::Merge(task) => {
                 let input = task.merge_results();
@@ -292,7 +298,7 @@ impl Cluster {
     }
 
     fn schedule_step(&mut self, callback: impl FnOnce(&mut Self) + 'static) {
-        let delay = self.draw_duration(0.05);
+        let delay = self.draw_duration(MAX_STEP_SECONDS);
         self.schedule_callback(delay, callback);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use metaroute_controller::leader::{Request, Response, Submission, Write};
 use metaroute_policy::Sources;
-use metaroute_protocol::{Base, Blob, Checkout, CheckoutSubmission, RolloutRequest, VerdictState, WorkerId};
+use metaroute_protocol::{Base, Blob, Checkout, CheckoutSubmission, Overrides, RolloutRequest, VerdictState, WorkerId};
 
 use crate::controllers::{Cluster, Controllers};
 use crate::fixtures::{create_network, load_policy};
@@ -97,6 +97,41 @@ fn a_burst_of_edits_shares_its_log_entries_and_its_prepare() {
     // The first edit may be proposed while it is alone in the log.
     assert_eq!(&prepared_versions - &[2].into(), [1, 1 + EDIT_COUNT].into());
     assert!(cluster.active_versions.iter().all(|&(_, version)| version != 2));
+}
+
+#[test]
+fn a_wrong_merge_is_refused_although_its_check_outlasts_its_prepare_or_its_leader() {
+    const POLICY: &str = "let drained = [9::/16]\nlet preferred = [8::/16]\nlet unused = [7::/16]\n\
+        policy p = distance(max = 999) { originate 0\n\
+        extend if prefix in drained then add 9 else if prefix in preferred then add 1 else add 2 }\n";
+    let create_request = |text: String, base_version| RolloutRequest {
+        policy: Some(Sources::from_text("p.mr", text)),
+        base: Base { base_version: Some(base_version), ..Base::default() },
+        overrides: Overrides { allow: ["leak".parse().unwrap()].into(), ..Overrides::default() },
+        ..RolloutRequest::default()
+    };
+    // The second edit conflicts with the first, and the third is merged into the second before that is known.
+    let edits = [("ada", "9::/16", "2::/16"), ("bob", "8::/16", "2:5::/32"), ("cy", "7::/16", "3::/16")];
+    for election_seconds in [None].into_iter().chain((1..=10).map(Some)) {
+        let mut cluster = start_cluster();
+        submit_request(&mut cluster, "ada", create_request(POLICY.to_owned(), 1), None);
+        cluster.wait_for_clients();
+        cluster.leader.resolve_delay = Duration::from_secs(2);
+        for (author, entry, prefix) in edits {
+            let request = create_request(POLICY.replace(entry, &format!("{entry}, {prefix}")), 2);
+            submit_request(&mut cluster, author, request, (author == "bob").then_some("by ada"));
+            cluster.run_for(Duration::from_millis(300));
+        }
+        if let Some(second_count) = election_seconds {
+            cluster.run_seconds(second_count);
+            cluster.depose_leader(Duration::ZERO);
+            cluster.elect_leader();
+        }
+        cluster.wait_for_clients();
+        let newest: Sources = cluster.leader.state.get_committed_policy().unwrap().decode_shared().unwrap();
+        let has_edits = edits.map(|(.., prefix)| newest.files[&newest.root].contains(prefix));
+        assert_eq!(has_edits, [true, false, true], "election after {election_seconds:?} s");
+    }
 }
 
 #[test]

@@ -92,6 +92,15 @@ fn the_slices_of_a_lost_worker_go_to_those_that_cache_them() {
         assert!(run_dry_runs(&mut cluster, 20).all_seconds < 3.0);
         let sent = list_sent_slices(&cluster, JobPriority::Verdict);
         assert!(sent.iter().all(|(worker, slices)| slices.is_subset(&cached[worker])), "{sent:?}");
+        // The two other holders of the lost share, whose first slice is 1, each get half of its 20 tasks.
+        let mut task_counts = BTreeMap::<_, usize>::new();
+        for (worker, request) in cluster.leader.sent_jobs.iter().filter(|(worker, _)| *worker != WorkerId(2)) {
+            if request.priority == JobPriority::Verdict && request.slices.indexes().contains(&1) {
+                *task_counts.entry(worker).or_default() += 1;
+            }
+        }
+        let is_even = task_counts.values().all(|count| (9..=11).contains(count));
+        assert!(task_counts.len() == 2 && is_even, "{task_counts:?}");
     }
 }
 
@@ -101,8 +110,9 @@ fn a_very_slow_worker_delays_no_burst_and_a_verdict_by_one_task() {
     cluster.slowdowns.insert(WorkerId(3), 6.0);
     // That worker alone would need 12 s, and 0.6 s.
     assert!(run_dry_runs(&mut cluster, 20).all_seconds < 3.0);
+    // Its share is late after 0.14 s, and the repetition takes 0.1 s.
     let timings = run_dry_runs(&mut cluster, 1);
-    assert!(timings.all_seconds < 0.27 && timings.repeated_count == 1, "{timings:?}");
+    assert!(timings.all_seconds < 0.25 && timings.repeated_count == 1, "{timings:?}");
     cluster.slowdowns.clear();
     assert_eq!(run_dry_runs(&mut cluster, 1).repeated_count, 0);
 }
@@ -113,7 +123,8 @@ fn no_slow_worker_sets_the_pace_beside_a_lost_one() {
         let mut cluster = start_cluster(8);
         cluster.pause_worker(WorkerId(2));
         cluster.slowdowns.insert(slow_worker, 3.0);
-        // Without the faults, the burst takes 2 s. The slow worker would need 6 s for its own share.
+        // Without the faults, the burst takes 2 s. The slow worker would need 6 s for its own share. If it is one of the
+        // two holders of the lost share, the other one would need 4 s for that share and its own.
         let timings = run_dry_runs(&mut cluster, 20);
         assert!(timings.all_seconds < 4.0, "{slow_worker:?}: {timings:?}");
     }
@@ -123,6 +134,9 @@ fn no_slow_worker_sets_the_pace_beside_a_lost_one() {
 fn idle_workers_take_the_queued_tasks_of_a_slower_one() {
     let mut cluster = start_cluster(8);
     cluster.slowdowns.insert(WorkerId(3), 1.7);
+    let single = run_dry_runs(&mut cluster, 1);
+    assert_eq!(single.last_worker, "worker-3");
+    assert!(single.half_seconds < 0.11 && (0.16..0.18).contains(&single.all_seconds), "{single:?}");
     // That worker alone would need 3.4 s, and the others need 2 s.
     let timings = run_dry_runs(&mut cluster, 20);
     assert!(timings.all_seconds < 2.6, "{timings:?}");
