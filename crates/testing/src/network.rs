@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::NetworkFiles;
+use metaroute_network::{NetworkFiles, quote_ambiguous_file};
 use metaroute_policy::Scope;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom, index};
@@ -45,7 +45,7 @@ impl NetworkShape {
     }
 }
 
-/// The files of a random network that fits `schema`.
+/// The files of a random network that fits `schema`. Cells that could be one number, such as `2,200`, are quoted.
 pub fn generate_network(rng: &mut TestRng, schema: &Schema, shape: NetworkShape) -> NetworkFiles {
     let mut routers = format_header("name", schema, Scope::Router) + "\n";
     for router in 0..shape.router_count {
@@ -53,9 +53,9 @@ pub fn generate_network(rng: &mut TestRng, schema: &Schema, shape: NetworkShape)
     }
     let links = generate_links(rng, schema, shape);
     NetworkFiles {
-        routers,
-        links,
-        destinations: generate_destinations(rng, schema, shape),
+        routers: quote_ambiguous_file(routers, &["name"]),
+        links: quote_ambiguous_file(links, &["router", "neighbor"]),
+        destinations: quote_ambiguous_file(generate_destinations(rng, schema, shape), &["prefix", "router"]),
         demands: None,
         sessions: None,
     }

@@ -48,6 +48,12 @@ fn random_networks_and_events_fit_the_policy_and_most_connected_pairs_have_route
 }
 
 #[test]
+fn random_network_quotes_cells_that_could_be_one_number() {
+    // Its `links.csv` has the cells `2,200`.
+    assert!(RandomCase::new(7_300_143).network.router_count() > 1);
+}
+
+#[test]
 fn oracle_breaks_ties_by_origination_then_name_then_row() {
     let policy = compile_policy(
         "attribute origin.cost: 0..9 policy hops = distance(max = 9) { originate origin.cost extend add 1 }",
