@@ -3,25 +3,27 @@
 use metaroute_analysis::Assertions;
 use metaroute_api::ApiResult;
 use metaroute_network::EventScript;
+use metaroute_policy::Sources;
 use metaroute_protocol::Verdict;
 
 use super::Intent;
 use crate::state::{Change, State, update_attachments};
 
 impl Intent {
-    /// Parses `text`, or else the stored assertions, with what the change of `check` attaches and detaches.
+    /// Parses `text`, or else the stored assertions, with what the change of `check` attaches and detaches. `policy` is its result.
     pub fn parse_change_assertions(
         &self,
         text: Option<&str>,
+        policy: &Sources,
         check: &Verdict,
         events: &EventScript,
     ) -> ApiResult<Assertions> {
         if !check.attached_assertions.is_empty() {
-            self.parse_new_assertions(&check.attached_assertions.join("\n"), events)?;
+            self.parse_new_assertions(&check.attached_assertions.join("\n"), policy, events)?;
         }
         let changed = apply_attachments(text.unwrap_or(&self.assertions), check, self.version + 1);
         match (text, changed) {
-            (Some(text), changed) => self.parse_new_assertions(changed.as_deref().unwrap_or(text), events),
+            (Some(text), changed) => self.parse_new_assertions(changed.as_deref().unwrap_or(text), policy, events),
             (None, Some(changed)) => Ok(Assertions::parse("assertions", &changed)?),
             (None, None) => self.parse_assertions(None),
         }

@@ -177,17 +177,18 @@ impl Intent {
     /// Parses `text`, or else the stored assertions.
     pub fn parse_assertions(&self, text: Option<&str>) -> ApiResult<Assertions> {
         match text {
-            Some(text) => self.parse_new_assertions(text, &EventScript::default()),
+            Some(text) => self.parse_new_assertions(text, &self.policy, &EventScript::default()),
             None => Ok(STORED_ASSERTIONS
                 .get_or_insert_with(&self.assertions, || Assertions::parse("assertions", &self.assertions))?),
         }
     }
 
-    /// Parses the assertions of a request. They must fit the network, and may name the prefixes that `events` announce.
-    pub fn parse_new_assertions(&self, text: &str, events: &EventScript) -> ApiResult<Assertions> {
+    /// Parses the assertions of a request. They must fit the network and the proposed `policy`, or else the current version. They may
+    /// name the prefixes that `events` announce.
+    pub fn parse_new_assertions(&self, text: &str, policy: &Sources, events: &EventScript) -> ApiResult<Assertions> {
         let assertions = Assertions::parse("assertions", text)?;
-        let base = self.base_network.as_ref().map(|network| (network, &*self.policy));
-        validate_new_assertions(&assertions, (&self.network, &self.policy), base, events)?;
+        let base = (self.base_network.as_ref().unwrap_or(&self.network), &*self.policy);
+        validate_new_assertions(&assertions, (&self.network, policy), Some(base), events)?;
         Ok(assertions)
     }
 

@@ -144,7 +144,7 @@ fn plan_verdict(snapshot: &Snapshot, author: String, request: VerifyRequest) -> 
         if let Some(inventory) = inventory {
             intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory)?.into();
         }
-        let assertions = intent.parse_change_assertions(assertions.as_deref(), &check, &events)?;
+        let assertions = intent.parse_change_assertions(assertions.as_deref(), &policy, &check, &events)?;
         Ok(Step { verdict: check, plan: Some(intent.plan_dry_run(policy, events, assertions, &overrides, sweep)) })
     };
     Ok(PlannedVerdict { step: plan_step(), merge_check, edit, _pin: pin })

@@ -91,6 +91,31 @@ fn gate_proves_stored_never_lines_and_an_edit_closes_a_session() {
 }
 
 #[test]
+fn never_line_may_name_a_list_that_its_change_adds() {
+    let (example, network) = (get_repository_path("examples/external-neighbors"), TempDir::new().unwrap());
+    let files = metaroute_network::NetworkFiles::read(&example).unwrap();
+    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
+    let (sources, text) = (TempDir::new().unwrap(), fs::read_to_string(example.join("policy.mr")).unwrap());
+    let policy = write_file(&sources, "edge.mr", &text);
+    let cluster = TestCluster::start_with_policy(network, &policy, 1);
+    let (line, unfiltered) = ("never receive prefix in blocked", text + "let blocked = [11.0.0.0/24 exact]\n");
+    let assertions = write_file(&sources, "intent.txt", line);
+    let verify_policy = |status| cluster.run_json(status, &[&"verify", &policy, &"--assertions", &assertions]);
+    assert_contains(verify_policy(2), "found `blocked`");
+
+    write_file(
+        &sources,
+        "edge.mr",
+        unfiltered.replacen("deny receive", "deny receive prefix in blocked deny receive", 1),
+    );
+    assert_eq!(verify_policy(0)["assertions"][0]["holds"], true);
+    cluster.run_json(0, &[&"rollout", &policy, &"--assert", &line]);
+
+    write_file(&sources, "edge.mr", unfiltered);
+    assert_contains(&cluster.run_json(1, &[&"rollout", &policy])["reason"], &format!("`{line}` failed"));
+}
+
+#[test]
 fn overlay_follows_events_and_merged_sessions_and_refuses_unsafe_reflectors() {
     let (example, network) = (get_repository_path("examples/carrier"), TempDir::new().unwrap());
     let files = metaroute_network::NetworkFiles::read(&example).unwrap();

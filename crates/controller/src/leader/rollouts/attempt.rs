@@ -294,7 +294,7 @@ impl Attempt {
         }
         let policy = Arc::new(decode_blob(self.get_policy())?);
         let assertions =
-            intent.parse_change_assertions(None, &self.get_resolution().verdict, &EventScript::default())?;
+            intent.parse_change_assertions(None, &policy, &self.get_resolution().verdict, &EventScript::default())?;
         let mut plan = base.plan_dry_run(policy, EventScript::default(), assertions, &rollout.overrides, None);
         // The job is encoded, so the plan need not keep the parent's files.
         plan.intent = intent;
