@@ -32,6 +32,19 @@ fn edits_relation(networks: [&Network; 2]) -> bool {
     new.iter().any(|(ends, cells)| old.get(ends).is_some_and(|old| cells.iter().any(|cell| !old.contains(cell))))
 }
 
+/// Returns whether an origination that both `networks` have differs in its class.
+fn edits_class(networks: [&Network; 2]) -> bool {
+    let [old, new] = networks.map(|network| {
+        let originations = network.list_destinations().zip(network.prefixes()).flat_map(|(id, prefix)| {
+            network.get_originations(id).iter().map(move |&entry| {
+                ((prefix, network.get_router_name(entry.router)), network.get_origination_attribute(entry, "class"))
+            })
+        });
+        originations.into_group_map()
+    });
+    new.iter().any(|(key, cells)| old.get(key).is_some_and(|old| old != cells))
+}
+
 #[test]
 fn incremental_comparison_equals_one_from_empty_tables() {
     let (assertions, progress) = (Assertions::parse("intent.txt", ASSERTIONS).unwrap(), &Progress::default());
@@ -71,9 +84,12 @@ fn incremental_comparison_equals_one_from_empty_tables() {
             assert_eq!(comparison.traffic, without_base.traffic);
             for result in without_base.assertions {
                 let count = comparison.assertions[result.line as usize - 1].violation_count;
-                // The new paths are judged under the relations and the demands of the base too.
+                // The new paths are judged under the relations, the classes and the demands of the base too.
                 let uses_base = match result.text.as_str() {
-                    "valley-free" => edits_relation([&old_network, &sequence.network]),
+                    "valley-free" => {
+                        let networks = [&old_network, &sequence.network];
+                        edits_relation(networks) || edits_class(networks)
+                    }
                     "max utilization 5%" => {
                         let [old, new] = [&old, &new].map(|side| side.model().network().without_events().to_files());
                         old.demands != new.demands

@@ -293,13 +293,21 @@ impl Walker {
 
     /// Returns whether `prefix` has the packets of a block of `line` that is no destination, here and in `version`.
     fn is_fallback(&self, version: &Self, line: u32, prefix: IpNet) -> bool {
-        let block = "10.0.0.8/29".parse().unwrap();
-        line == 7
-            && [self, version].iter().all(|version| !version.network.prefixes().contains(&block))
-            && list_forwarding_prefixes(block, &self.list_prefixes()).contains(&prefix)
-            && list_matches(&version.network, prefix).first().is_some_and(|found| {
-                found.prefix_len() > 0 && list_forwarding_prefixes(block, version.network.prefixes()).contains(found)
-            })
+        let block: IpNet = "10.0.0.8/29".parse().unwrap();
+        if line != 7 || [self, version].iter().any(|version| version.network.prefixes().contains(&block)) {
+            return false;
+        }
+        let matches = list_matches(&version.network, prefix);
+        // An event has taken its packets from the next longest match.
+        let is_announced = block.contains(&prefix)
+            && matches.first() == Some(&prefix)
+            && version.find_assignment(prefix).is_some_and(|assignment| assignment != prefix);
+        (is_announced && self.is_fallback(version, line, matches[1]))
+            || (list_forwarding_prefixes(block, &self.list_prefixes()).contains(&prefix)
+                && matches.first().is_some_and(|found| {
+                    found.prefix_len() > 0
+                        && list_forwarding_prefixes(block, version.network.prefixes()).contains(found)
+                }))
     }
 
     /// Returns whether `prefix` has an address that the base judges as part of a block of `line` that is no destination.
