@@ -14,7 +14,7 @@ pub(super) struct FailedPaths<'a> {
     pub(super) paths: LanePaths<'a>,
     /// The routers, failed ones included, from which the packets or the route may take another path.
     pub(super) affected_routers: Vec<RouterLanes>,
-    /// The router, the lane and the intact match of each changed selection.
+    /// The router, the lane and the previous match of each changed selection. A router repeats if several tables change at it.
     undo_log: Vec<(RouterId, usize, LaneMatch)>,
 }
 
@@ -26,7 +26,7 @@ impl<'a> FailedPaths<'a> {
     }
 
     pub(super) fn apply_failure(&mut self, side: &FailedSide) {
-        self.undo_log.drain(..).for_each(|(router, lane, intact)| self.paths.set_match(router, lane, &intact));
+        self.undo_log.drain(..).rev().for_each(|(router, lane, old)| self.paths.set_match(router, lane, &old));
         self.affected_routers.clear();
         for (lane, &class) in self.classes.iter().enumerate().filter(|&(_, &class)| side.affects_class(Some(class))) {
             let forwarding = side.get_forwarding(class);

@@ -149,8 +149,16 @@ fn sweep_equals_walking_every_packet_after_each_failure() {
         let (network, policy) = (configuration.build_network(), configuration.build_policy());
         let query = SweepQuery { kinds: vec![FailureKind::Router], ..Default::default() };
         let task = Task::Sweep { base: None, query, assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap() };
-        let report = run_job(&network, &Job { policy: policy.clone(), task }, 1 + seed as u32 % 3).unwrap();
-        let JobReport::Sweep(report) = report else { panic!("expected a sweep") };
+        let job = Job { policy: policy.clone(), task };
+        // One thread reuses its buffers for all failures.
+        let [report, parallel_report] = [1, 16].map(|thread_count| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().unwrap();
+            match pool.install(|| run_job(&network, &job, 1 + seed as u32 % 3)).unwrap() {
+                JobReport::Sweep(report) => report,
+                _ => panic!("expected a sweep"),
+            }
+        });
+        assert!(report.failures == parallel_report.failures, "the failures depend on thread_count");
 
         let intact = Walker::new(&network, &policy);
         let preexisting = (1..ONLY_CHANGE_LINE).map(|line| (line, intact.list_violations(line))).collect_vec();
