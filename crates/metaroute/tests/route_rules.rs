@@ -109,6 +109,7 @@ fn new_discard_needs_an_allowance_and_relieves_the_link() {
     let report = judge_change(0, "discard to 198.18.4.9/32");
     assert_eq!(report["phases"][0]["traffic"]["max_utilization"], 0.42);
     assert_eq!([&report["assertions"][0]["holds"], &report["diff"]["changed_count"]], [&json!(true), &json!(2)]);
+    assert_eq!([&report["diff"]["unreachable_count"], &report["diff"]["origin_changed_count"]], [3, 0]);
     assert!(report["diff"]["samples"][0]["cause"].as_str().unwrap().ends_with(DISCARD));
 
     let output = fixture.0.path().join("diff.csv");

@@ -122,15 +122,20 @@ impl GroupComparison<'_> {
             cache.last?.1
         };
         let (pair, endpoints) = (self.context.pair, old.get_endpoint(ids[OLD]).zip(new.get_endpoint(ids[NEW]))?);
+        let is_origin = |side: usize, end| {
+            !self.forwardings[side].is_dead_end(end) && !self.forwardings[side].discards_by_rule(end)
+        };
         if !old.has_several_endpoints(ids[OLD]) && !new.has_several_endpoints(ids[NEW]) {
             let has_other_endpoint = pair.match_router(NEW, endpoints.1) != Some(endpoints.0)
-                && !self.forwardings[OLD].is_dead_end(endpoints.0)
-                && !self.forwardings[NEW].is_dead_end(endpoints.1);
+                && is_origin(OLD, endpoints.0)
+                && is_origin(NEW, endpoints.1);
             return Some((has_other_endpoint, find_owner_change(endpoints)));
         }
         let (old_ends, ends) = (old.list_endpoints(ids[OLD]), new.list_endpoints(ids[NEW]));
-        let counterparts = ends.clone().map(|end| pair.match_router(NEW, end));
-        let has_other_endpoint = counterparts.sorted_unstable().ne(old_ends.clone().map(Some).sorted_unstable());
+        let old_origins = old_ends.clone().filter(|&end| is_origin(OLD, end)).map(Some).sorted_unstable();
+        let origins = ends.clone().filter(|&end| is_origin(NEW, end)).map(|end| pair.match_router(NEW, end));
+        let origins = origins.sorted_unstable();
+        let has_other_endpoint = old_origins.len() > 0 && origins.len() > 0 && origins.ne(old_origins);
         let changes = ends.map(|end| old_ends.clone().map(|old_end| find_owner_change((old_end, end))).min().flatten());
         Some((has_other_endpoint, changes.max().flatten()))
     }
