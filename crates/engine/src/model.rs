@@ -93,8 +93,8 @@ impl Model {
 
     /// Returns the model of the same policy with `links` down and `routers` crashed.
     pub(crate) fn with_failures(&self, links: &[LinkId], routers: &[RouterId]) -> Self {
-        let bound = BoundPolicy { network: self.network().with_failures(links, routers), ..self.bound.clone() };
-        Self::compile(bound, Some(self)).resolve_dependencies(Some(self))
+        let network = self.network().with_failures(links, routers);
+        Self::build(self.compiled_policy().clone(), network, Some(self)).expect("a failure changes no attribute")
     }
 
     fn compile(bound: BoundPolicy, base: Option<&Self>) -> Self {

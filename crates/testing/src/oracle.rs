@@ -37,12 +37,16 @@ impl Oracle {
 
     /// As [`Self::solve`], using only the arcs that are up and satisfy `is_arc_usable`.
     pub fn solve_subgraph(program: &Program, network: &Network, is_arc_usable: impl Fn(ArcId) -> bool) -> Self {
-        let bindings = network.bind(program).unwrap_or_else(|error| panic!("{error}"));
-        let is_usable = network.list_arcs().map(|arc| network.is_arc_up(arc) && is_arc_usable(arc)).collect();
+        let is_usable: Vec<_> = network.list_arcs().map(|arc| network.is_arc_up(arc) && is_arc_usable(arc)).collect();
+        // The IGP and the eliminations of an overlay depend on the physical links that remain.
+        let unusable_links =
+            network.list_physical_links().filter(|link| link.arcs().iter().all(|arc| !is_usable[arc.index()]));
+        let subgraph = &network.with_failures(&Vec::from_iter(unusable_links), &[]);
+        let bindings = subgraph.bind(program).unwrap_or_else(|error| panic!("{error}"));
         let mut oracle = Self { network: network.clone(), bindings, routes: Vec::new(), is_usable };
         for _ in 0..=program.list_dependencies().count() {
             let solve =
-                |destination| solve_destination(program, network, &oracle.bindings, destination, &is_arc_usable);
+                |destination| solve_destination(program, subgraph, &oracle.bindings, destination, &is_arc_usable);
             oracle.routes = network.list_destinations().map(solve).collect();
             let suppressions = oracle.list_suppressions(program);
             if suppressions == oracle.suppressions() {

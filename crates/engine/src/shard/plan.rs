@@ -66,7 +66,7 @@ impl ShardPlan {
         missing_sessions: MissingSessions,
         checkpoints: impl IntoIterator<Item = &'a Checkpoint>,
     ) -> Self {
-        let setup = setup.resolve_dependencies(&missing_sessions);
+        let setup = setup.apply_missing_sessions(&missing_sessions);
         let mut bases = (0..setup.order.block_count()).map(|_| None).collect_vec();
         let checkpoints = checkpoints.into_iter().sorted_by_key(|old| old.context.missing_sessions != missing_sessions);
         let previous = checkpoints.as_slice().first().map(|checkpoint| &*checkpoint.context);

@@ -8,7 +8,7 @@ use crate::compile::Extensions;
 use crate::graph::Graph;
 use crate::translation::Translation;
 use crate::{Classes, Model};
-use metaroute_network::{ArcId, DestinationId, Network};
+use metaroute_network::{ArcId, DestinationId, LinkId, Network};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -75,24 +75,22 @@ impl ShardSetup {
         Self { spare_buffers, order, model, plane, inventory_destinations, border, schedule, classes }
     }
 
-    /// Returns the setup whose `aggregate` and `advertise` rules follow the routes that remain without `missing_sessions`.
-    pub(super) fn resolve_dependencies(self: Arc<Self>, missing_sessions: &super::MissingSessions) -> Arc<Self> {
-        let (network, owners) = (self.model.network(), &self.border.owners);
-        if self.model.witnesses.is_none() || *missing_sessions == Default::default() {
+    /// Returns the setup whose `aggregate` and `advertise` rules, IGP and eliminations follow the links that remain without
+    /// `missing_sessions`.
+    pub(super) fn apply_missing_sessions(self: Arc<Self>, missing_sessions: &super::MissingSessions) -> Arc<Self> {
+        let (network, owners, bindings) = (self.model.network(), &self.border.owners, self.model.bindings());
+        let reads_igp = bindings.find_session_overlay().or(bindings.find_eliminating_overlay()).is_some();
+        if (self.model.witnesses.is_none() && !reads_igp) || *missing_sessions == Default::default() {
             return self;
         }
-        let arcs = network.list_forward_arcs().filter(|&arc| missing_sessions.contains_arc(network, owners, arc));
-        let suppressions = self
-            .model
-            .with_failures(&arcs.map(ArcId::link).collect::<Vec<_>>(), &[])
-            .bindings()
-            .suppressions()
-            .to_vec();
-        if suppressions == self.model.bindings().suppressions() {
-            return self;
-        }
-        let model = self.model.with_suppressions(suppressions).into();
-        Arc::new(Self::in_plane(model, (self.plane, owners), self.border.local, Some(&self)))
+        let is_lost = |link: &LinkId| missing_sessions.contains_arc(network, owners, link.forward_arc());
+        let failed = self.model.with_failures(&network.list_physical_links().filter(is_lost).collect::<Vec<_>>(), &[]);
+        let model = match failed.bindings().suppressions() {
+            _ if reads_igp => failed,
+            suppressions if suppressions == bindings.suppressions() => return self,
+            suppressions => self.model.with_suppressions(suppressions.to_vec()),
+        };
+        Arc::new(Self::in_plane(model.into(), (self.plane, owners), self.border.local, Some(&self)))
     }
 
     pub fn model(&self) -> &Arc<Model> {

@@ -3,7 +3,7 @@
 
 use super::{BlockEffects, Effect, Failure, SlotChange};
 use crate::ties::TieUpdate;
-use crate::{ClassId, LANE_COUNT, Model, Progress, Simulation, Table};
+use crate::{ClassId, LANE_COUNT, Progress, Simulation, Table};
 use itertools::Itertools;
 use std::sync::Arc;
 
@@ -17,13 +17,8 @@ pub(super) fn run_failures(simulation: &Simulation, class_ids: &[ClassId], failu
     let create_block = |ids: &[ClassId]| BlockEffects { class_ids: ids.to_vec(), effects: Vec::new() };
     let mut blocks = class_ids.chunks(LANE_COUNT).map(create_block).collect_vec();
     for failure in failures {
-        let network = model.network().with_failures(&failure.links, &failure.routers);
-        let failed_model = Model::build(model.compiled_policy().clone(), network, Some(model));
-        let failed = intact.apply_model(
-            Arc::new(failed_model.expect("a failure changes no attribute")),
-            &destinations,
-            progress,
-        );
+        let failed_model = model.with_failures(&failure.links, &failure.routers);
+        let failed = intact.apply_model(Arc::new(failed_model), &destinations, progress);
         for (block, destinations) in blocks.iter_mut().zip(representatives.chunks(LANE_COUNT)) {
             let mut effect = Effect::default();
             for (lane, (&class, &destination)) in block.class_ids.iter().zip(destinations).enumerate() {

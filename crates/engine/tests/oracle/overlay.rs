@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection, Simulation, Table};
+use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection, ShardId, Simulation, Table};
 use metaroute_network::{DestinationId, Network, RouterId};
 use metaroute_testing::{Oracle, OverlayCase, follow_bgp_routes, for_each_seed, list_pairs};
 use rand::Rng;
@@ -93,8 +93,9 @@ fn shards_follow_events_edits_and_lost_peers() {
             driver.place_routers_by_name();
             driver.assert_convergence(&mut case.rng);
             match case.rng.random_range(0..8) {
-                0 => driver.cuts.extend([[0, 1].map(metaroute_engine::ShardId)]),
+                0 => driver.cuts.extend([[0, 1].map(ShardId)]),
                 1 => driver.cuts.clear(),
+                2 => driver.cuts.extend((1..worker_count).map(|peer| [0, peer].map(ShardId))),
                 _ => case.apply_random_change(),
             }
             driver.model = Arc::new(driver.model.derive(case.policy.clone(), case.network.clone()).unwrap());
