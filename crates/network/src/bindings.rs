@@ -305,7 +305,7 @@ impl Binder<'_> {
             Err(_) if profiles.is_empty() => return Ok(vec![Vec::new(); count]),
             Err(problem)
                 if attribute.is_optional
-                    && (attribute.source == AttributeSource::Cell || self.is_announced(attribute, name)) =>
+                    && (attribute.source == AttributeSource::Cell || self.can_omit_column(attribute, name, table)) =>
             {
                 let message =
                     format!("{}.{name} is always absent: {}", attribute.scope, table.locate_in_header(problem));
@@ -371,10 +371,17 @@ impl Binder<'_> {
         }
     }
 
-    /// Whether `attribute` is in the column `name` of the announcements of external routers.
-    fn is_announced(&self, attribute: &Attribute, name: &str) -> bool {
-        let has_external = self.program.attributes.iter().any(|own| own.source == AttributeSource::ClosedSession);
-        has_external && attribute.scope == Scope::Origin && ["as_path", "communities"].contains(&name)
+    /// Whether `table` may lack the column `name` of `attribute`: it belongs to the announcements of external routers, and the
+    /// policy reads every column of `table`, so that none is a misspelling of `name`.
+    fn can_omit_column(&self, attribute: &Attribute, name: &str, table: &Attributes) -> bool {
+        let attributes = &self.program.attributes;
+        let is_read = |column: &String| {
+            attributes.iter().any(|own| own.scope == Scope::Origin && own.get_column() == Some(column.as_str()))
+        };
+        attributes.iter().any(|own| own.source == AttributeSource::ClosedSession)
+            && attribute.scope == Scope::Origin
+            && ["as_path", "communities"].contains(&name)
+            && table.columns().iter().all(is_read)
     }
 
     fn intern_symbol(&mut self, text: &str) -> u32 {

@@ -2,6 +2,7 @@
 
 use crate::path::{Path, list_names};
 use crate::route_counter::{RouteCounter, format_pairs};
+use ipnet::IpNet;
 use metaroute_engine::{ClassId, Simulation};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub(super) struct DeadEndCounts {
     looping: RouteCounter,
     dropping: RouteCounter,
+    /// The lowest prefix of `dropping` that another destination covers.
+    covered_prefix: Option<IpNet>,
 }
 
 impl DeadEndCounts {
@@ -31,6 +34,13 @@ impl DeadEndCounts {
                 let counter = if end.is_loop { &mut counts.looping } else { &mut counts.dropping };
                 counter.add_routes(destinations.len(), None, (prefix, network.get_router_name(end.router)), list_paths);
             }
+            if counts.dropping.count > 0 {
+                let is_covered = |prefix: &IpNet| {
+                    let mut matches = network.find_matching_destinations(prefix.addr());
+                    matches.any(|id| network.get_prefix(id).prefix_len() < prefix.prefix_len())
+                };
+                counts.covered_prefix = destinations.iter().map(|&id| network.get_prefix(id)).filter(is_covered).min();
+            }
             counts
         };
         (0..class_count).into_par_iter().map(ClassId::from_index).map(count_class).reduce(Self::default, Self::merge)
@@ -39,7 +49,17 @@ impl DeadEndCounts {
     pub(super) fn merge(mut self, other: Self) -> Self {
         self.looping.merge(other.looping);
         self.dropping.merge(other.dropping);
+        self.covered_prefix = self.covered_prefix.into_iter().chain(other.covered_prefix).min();
         self
+    }
+
+    /// Returns why some packets may go further than the analyses follow them, or `None` if none can.
+    pub(super) fn describe_unfollowed_packets(&self) -> Option<String> {
+        self.covered_prefix.map(|prefix| {
+            format!(
+                "packets to {prefix} reach a router without that route, and are not followed along a covering route"
+            )
+        })
     }
 
     pub(super) fn list_warnings(self, phase: usize) -> impl Iterator<Item = String> {
