@@ -79,3 +79,12 @@ Further seeds found two more, and [both are documented](../docs/frr.md#differenc
 of one exit tie, and with add-path another router selects the other one. In route-map seed 17, a session with `maximum-prefix 2` stayed up
 with 3 prefixes in one of two runs. Two bare `bgpd` 8.4 processes confirmed that it closes only at the next update. Seed 0 failed once
 in CI for the same reason, so the random test now has no limits.
+The comparison accepts either of the tied routes of one exit, and no other.
+
+## A lost worker
+
+At first a lost worker only cut its arcs, and the IGP and the eliminations kept counting its routers. On a cluster of seven workers with
+the star of the MED test, killing the worker of the exit with the best MED left every other internal router without a route to a prefix
+that a connected exit still received, and `audit` counted no violation. The test of lost peers passed because its oracle made the same
+assumption. A shard now runs the model in which the physical links to lost workers are down, as it does for aggregates. That costs one
+derived model for each convergence during an outage.

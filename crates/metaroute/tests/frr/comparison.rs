@@ -113,14 +113,11 @@ impl Expectation {
                 |path: &&Value| if is_external { path["local"] != true } else { path["bestpath"]["overall"] == true };
             let actual: BTreeSet<_> =
                 paths.filter(is_compared).map(|path| self.describe_actual(path, is_external)).collect();
-            let expected = if is_external {
-                self.list_sent(id, destination)
-            } else {
-                self.describe_selected(id, destination).into_iter().collect()
-            };
+            let expected =
+                if is_external { self.list_sent(id, destination) } else { self.describe_selected(id, destination) };
             let name = network.get_router_name(id);
-            if actual != expected {
-                return Some(format!("{name} has {actual:?} for {prefix}, expected {expected:?}\n{entry}"));
+            if !expected.contains(&actual) {
+                return Some(format!("{name} has {actual:?} for {prefix}, expected one of {expected:?}\n{entry}"));
             }
             // OSPF also uses the other next hops at equal distance.
             let (table, installed) = (self.simulation.find_table(destination).unwrap(), &kernel[prefix.to_string()][0]);
@@ -163,28 +160,66 @@ impl Expectation {
         format!("{next_hop} [{}] {{{communities}}} {preference}", list_members(BgpAttribute::Path).join(" "))
     }
 
-    fn describe_selected(&self, router: RouterId, destination: DestinationId) -> Option<String> {
-        let (model, route) = (self.simulation.model(), self.oracle.get_route(router, destination)?);
-        let next_hop = match route.weight.0[model.bindings().overlay().unwrap().overlay.exit] {
-            ComponentValue::Scalar(exit) if exit != u64::from(router.0) => get_loopback(RouterId(exit as u32)),
-            _ => route.arc.map_or("0.0.0.0".to_owned(), |arc| get_address(arc.reverse())),
+    /// Returns the weight of the route of `router`. With add-path, the other routes of its exit that tie follow it: BGP has no
+    /// step that ranks those at another router.
+    fn list_selectable_weights(&self, router: RouterId, destination: DestinationId) -> Vec<Weight> {
+        let Some(route) = self.oracle.get_route(router, destination) else { return Vec::new() };
+        let (model, overlay) = (self.simulation.model(), self.simulation.model().bindings().overlay().unwrap());
+        let (exit, mut weights) = (self.get_exit(&route.weight), vec![route.weight.clone()]);
+        let Some(within) = overlay.overlay.within.filter(|_| exit != router && !overlay.is_external(router)) else {
+            return weights;
         };
-        Some(self.describe_weight(&next_hop, &route.weight, 100))
+        let (network, selected) = (model.network(), &self.oracle.get_route(exit, destination).unwrap().weight);
+        for &arc in network.get_incoming_arcs(exit).iter().filter(|&&arc| overlay.is_external(network.get_sender(arc)))
+        {
+            let announced = self.oracle.get_route(network.get_sender(arc), destination);
+            let received = announced.and_then(|route| self.extend_weight(&route.weight, arc, destination));
+            if let Some(received) = received.filter(|weight| model.policy().program.compare(weight, selected).is_eq()) {
+                let mut weight = route.weight.clone();
+                weight.0[within.path] = received.0[within.path].clone();
+                weights.push(weight);
+            }
+        }
+        weights
     }
 
-    /// Returns what the external `router` hears on each of its sessions.
-    fn list_sent(&self, router: RouterId, destination: DestinationId) -> BTreeSet<String> {
+    fn get_exit(&self, weight: &Weight) -> RouterId {
+        let component = self.simulation.model().bindings().overlay().unwrap().overlay.exit;
+        let ComponentValue::Scalar(exit) = weight.0[component] else { panic!("the exit of {weight:?} is no number") };
+        RouterId(exit as u32)
+    }
+
+    /// Returns `None` if `arc` is down or prohibits the route.
+    fn extend_weight(&self, weight: &Weight, arc: ArcId, destination: DestinationId) -> Option<Weight> {
         let model = self.simulation.model();
         let (program, network, bindings) = (&*model.policy().program, model.network(), model.bindings());
-        let describe_offer = |&arc: &ArcId| {
-            let route =
-                self.oracle.get_route(network.get_sender(arc), destination).filter(|_| network.is_arc_up(arc))?;
-            let weight = program.extend(
-                &route.weight,
-                &ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) },
-            );
-            Some(self.describe_weight(&get_address(arc.reverse()), &weight.ok()?, 0))
+        let context = ArcContext { program, network, bindings, arc, prefix: network.get_prefix(destination) };
+        program.extend(weight, &context).ok().filter(|_| network.is_arc_up(arc))
+    }
+
+    /// Returns each set of best paths that the internal `router` may have.
+    fn describe_selected(&self, router: RouterId, destination: DestinationId) -> Vec<BTreeSet<String>> {
+        let Some(route) = self.oracle.get_route(router, destination) else { return vec![BTreeSet::new()] };
+        let next_hop = match self.get_exit(&route.weight) {
+            exit if exit != router => get_loopback(exit),
+            _ => route.arc.map_or("0.0.0.0".to_owned(), |arc| get_address(arc.reverse())),
         };
-        network.get_incoming_arcs(router).iter().filter_map(describe_offer).collect()
+        let weights = self.list_selectable_weights(router, destination);
+        weights.iter().map(|weight| [self.describe_weight(&next_hop, weight, 100)].into()).collect()
+    }
+
+    /// Returns each set of paths that the external `router` may hear on its sessions.
+    fn list_sent(&self, router: RouterId, destination: DestinationId) -> Vec<BTreeSet<String>> {
+        let network = self.simulation.model().network();
+        let list_offers = |&arc: &ArcId| {
+            let describe_offer = |weight| {
+                let sent = self.extend_weight(&weight, arc, destination)?;
+                Some(self.describe_weight(&get_address(arc.reverse()), &sent, 0))
+            };
+            let weights = self.list_selectable_weights(network.get_sender(arc), destination);
+            weights.into_iter().map(describe_offer).unique().pad_using(1, |_| None).collect_vec()
+        };
+        let combinations = network.get_incoming_arcs(router).iter().map(list_offers).multi_cartesian_product();
+        combinations.map(|offers| offers.into_iter().flatten().collect()).collect()
     }
 }
