@@ -10,8 +10,8 @@ pub(crate) struct OverrideArguments {
     /// Short for `--allow 'loss to PREFIXES'`, such as `10.0.0.0/8,0.0.0.0/0 exact`
     #[arg(long, value_name = "PREFIXES", value_delimiter = ',')]
     allow_loss_to: Vec<PrefixItem>,
-    /// Accept `FINDING [from ROUTERS] [to PREFIXES]`. FINDING is loss, discard, diversion, leak, unknown-name, overload or
-    /// assertion. On a cluster, `assertion` needs an admin token or a rollback
+    /// Accept `FINDING [from ROUTERS] [to PREFIXES]`. FINDING is loss, discard, diversion, loop, leak, unknown-name,
+    /// overload or assertion. On a cluster, `assertion` needs an admin token or a rollback
     #[arg(long, value_name = "FINDING", value_parser = parse_allowances)]
     allow: Vec<Box<[Allowance]>>,
 }
