@@ -12,6 +12,7 @@ use std::{
     io,
     path::Path,
     sync::{Arc, mpsc},
+    thread::JoinHandle,
     time::{Duration, Instant},
 };
 use tokio::sync::{oneshot, watch};
@@ -60,6 +61,7 @@ struct WriteTimes {
 pub(crate) struct Database {
     store: Arc<redb::Database>,
     writes: mpsc::Sender<(Edit, Completion)>,
+    writer: Arc<JoinHandle<()>>,
     /// The error that stopped the writer thread.
     write_error: watch::Sender<Option<String>>,
     write_times: watch::Sender<WriteTimes>,
@@ -76,18 +78,27 @@ impl Database {
         File::open(directory)?.sync_all()?;
         let (writes, receiver) = mpsc::channel();
         let (write_error, write_times) = (watch::Sender::default(), watch::Sender::default());
-        let database = Self {
-            store: store.clone(),
+        let writer = std::thread::Builder::new().name("database".to_owned()).spawn({
+            let (store, write_error, write_times) = (store.clone(), write_error.clone(), write_times.clone());
+            move || drop(write_error.send_replace(run_writer(&store, &receiver, &write_times).err()))
+        })?;
+        Ok(Self {
+            store,
             writes,
-            write_error: write_error.clone(),
-            write_times: write_times.clone(),
+            writer: Arc::new(writer),
+            write_error,
+            write_times,
             is_damaged: watch::Sender::default(),
             #[cfg(test)]
             write_delay: watch::Sender::default(),
-        };
-        let thread = std::thread::Builder::new().name("database".to_owned());
-        thread.spawn(move || write_error.send_replace(run_writer(&store, &receiver, &write_times).err()))?;
-        Ok(database)
+        })
+    }
+
+    /// Returns once the file no longer changes. redb writes to it when it is closed, which a drop leaves to the writer thread.
+    pub(crate) fn close(self) -> anyhow::Result<()> {
+        drop((self.writes, self.store));
+        let writer = Arc::into_inner(self.writer).context("the database has another handle")?;
+        writer.join().ok().context("the writer thread has panicked")
     }
 
     /// Fails once a write has failed, after which no other succeeds.
@@ -253,6 +264,17 @@ fn run_writer(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_closed_file_is_complete_at_once() {
+        let directory = tempfile::tempdir().unwrap();
+        let database = Database::open(directory.path(), "cluster").unwrap();
+        database.write_delay.send_replace(Duration::from_millis(100));
+        database.submit_edit(|transaction| write_value(transaction, "key", &1_u32), drop).unwrap();
+        database.close().unwrap();
+        let store = redb::Database::open(directory.path().join(FILE_NAME)).unwrap();
+        assert_eq!(read_unchecked_value(&store, "key").unwrap(), Some(1_u32));
+    }
 
     #[test]
     fn interrupted_creation_is_repeated_and_a_newer_format_is_refused() {

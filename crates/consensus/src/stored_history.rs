@@ -105,7 +105,8 @@ impl<S: ReplicatedState> StoredHistory<S> {
         self.machine.read_records(keys)
     }
 
-    /// Makes `state` the start of a [pending](super::restore) history above `superseded`, and adds `records` to the archive.
+    /// Makes `state` the start of a [pending](super::restore) history above `superseded`, adds `records` to the archive,
+    /// and closes the file.
     pub fn store_state(self, state: S, records: Vec<Record>, superseded: HistorySummary) -> anyhow::Result<()> {
         let counters = superseded.counters.plan_successor(Timestamp::now());
         let position = self.machine.get_last_log_id().map(to_position).unwrap_or_default();
@@ -118,7 +119,8 @@ impl<S: ReplicatedState> StoredHistory<S> {
         };
         tokio::runtime::Builder::new_current_thread().build()?.block_on(async {
             start.store(self.log_store, self.machine).await?;
-            Ok(self.database.commit_edit(mark_pending).await?)
-        })
+            anyhow::Ok(self.database.commit_edit(mark_pending).await?)
+        })?;
+        self.database.close()
     }
 }
