@@ -7,3 +7,43 @@ cores, so they cannot show whether the leader keeps up with 1,000 connections, w
 costs. This run asks that, first without faults and then with dead, slow and restarting machines.
 
 At most 500 machines were available, so it has 496 workers. A run with 1,000 remains to be done.
+
+## Where the time goes
+
+One run of "Record the leader's cost with 400 workers", by the [method and the limits](whole-target-runs.md#method) of the earlier ones. 133 workers hosted routers, and dry runs had 165
+shares with three owners each. The digests of the base, of a drain and of a wide edit equal those of 0.6.0. The shares of time are the means of all 496 workers
+over the whole step; disk and steal were at most 1%. The limits are those for 136 workers. For 496, a burst's is about 0.3 s.
+
+| seconds | 136 workers | **496** | limit | half; 90%; last | computing | kernel | waiting | why the last was last |
+|---|--:|--:|--:|---|--:|--:|--:|---|
+| one verdict, median of 10; the worst | 0.41 | **0.35; 0.65** | 0.1 | its shares: 0.04; 0.07; 0.15 | 5% | 2% | 93% | one share's repair took 0.11 s |
+| the same after a colleague's rollout | 0.52 | **0.49** | 0.1 | 0.49; 0.54; 0.63 | 36% | 12% | 52% | background work on the new version shared the cores |
+| slowest of 20 | 3.3 | **2.5** | 0.85 | 2.1; 2.5; 2.5 | 24% | 7% | 69% | a small edit: 0.7 s in the clients' machine, 1.3 s in and before the leader's compiler |
+| the same on a base 23 versions old | 3.4 and 4.0 | **5.2** | 0.85 | 3.1; 3.5; 5.2 | 18% | 3% | 78% | an RPKI refresh: 1.3 s in the leader's queue, 2.0 s in the merge check |
+| first rollout | 52 | **42** | 10 | | 11% | 10% | 78% | the busiest routed for 10.5 s; the leader sent 516 MB |
+| rollout of one edit, three times | 1.6 | **0.96 to 1.05** | 0.3 | | 9% | 4% | 86% | |
+| 20 rollouts | 16.4 | **11.4** | 3.5 | 11.4; 11.4; 11.4 | 13% | 4% | 82% | one batch; the leader used 14 s of CPU |
+| a backbone link fails; returns | 0.6 | **0.40; 0.28** | 0.2 | | 4% | 3% | 93% | the busiest routed for 0.26 s |
+
+Then three machines were dead, three ran at a sixth of their speed, and three restarted every 20 s. One of each kind hosted routers.
+
+| seconds | | half; 90%; last |
+|---|--:|---|
+| one verdict, median of 10 | 0.43 | 0.43; 0.54; 0.57 |
+| slowest of 20 on an old base, in three bursts | 4.0, 3.6, 4.7 | 3.2; 3.7; 4.0 and 3.1; 3.4; 3.6 and 3.6; 4.2; 4.7 |
+| from the faults until `audit` is complete | about 31 | |
+| rollout of one edit, three times | 10.8, 1.2, 1.8 | |
+| 20 rollouts | 25 | 24.9; 25.0; 25.2 |
+
+The dead host was replaced after 20 s. The restarting one was still being replaced after 90 s, when the run ended, and `status` did not name the slow ones.
+
+## What it shows
+
+- **The leader is now the limit of a burst.** It used 5.9 s of CPU on a fresh base and 11.4 s on an old one, on 4 cores, while the workers waited for 70 to 80% of the time.
+  More workers cannot help with that. The two followers were idle.
+- **A wide edit is not three times faster.** Its shares took 1.6 s in a burst, against 2.7 s with 136 workers, because there are only 165 shares.
+- **The idle leader** takes 0.11 cores, or 0.38 with the machine's tunnel. A verdict adds 0.3 s and a rollout 1.2 s. By that sum, 300 changes an hour need 0.24 cores in the process.
+- **Three of the four bursts on an old base lack one wide edit's verdict:** it conflicted with a colleague's change to the same routes.
+- **A worker** held 0.62 GiB at rest after the first rollout in the mean, and 1.03 after 46 more. No step ended with over 1.25.
+
+We had expected the first rollout's transfer to grow with the workers. It did not.
