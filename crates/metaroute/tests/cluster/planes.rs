@@ -35,6 +35,7 @@ fn planes_have_the_routes_of_simulate_and_a_dead_worker_affects_only_its_own() {
     assert!((1..prefix_text.lines().count() * 3 / 4).contains(&affected_prefixes.len()), "{affected_prefixes:?}");
 
     let _worker = cluster.start_nodes(&["worker-1"]);
+    wait_until(|| cluster.run_command(&[&"audit", &"--json"]).parse_json()["is_complete"] == true);
     cluster.run_json(0, &[&"inject", &"--reset"]);
     cluster.wait_for_routes("rasmark", 1);
 }
