@@ -339,8 +339,9 @@ fn check_recovery_from_damage(is_verdict_read_first: bool, damage_file: fn(&fs::
     let cluster = TestCluster::start();
     let backup = cluster.directory.path().join("backup");
     cluster.run_json(0, &[&"rollout", &get_policy("delay-first"), &"--request-id=edit", &"--message", &MESSAGE]);
-    // Reading this policy from the archive evicts the verdict from the cache of the database.
-    let comments = String::from_iter((0..60_000).map(|index| format!("# line {index}\n")));
+    // The cache of the database may still hold the intact verdict, but not all damaged pages of this larger policy.
+    let get_text = |index| if index % 1000 == 0 { MESSAGE } else { "line" };
+    let comments = String::from_iter((0..60_000).map(|index| format!("# {} {index}\n", get_text(index))));
     let policy = cluster.write_file("large.mr", &(fs::read_to_string(get_policy("rasmark")).unwrap() + &comments));
     cluster.run_json(0, &[&"rollout", &policy]);
     // After a restore, every record is on disk only.
