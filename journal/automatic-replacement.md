@@ -47,6 +47,14 @@ The scheduler already compares the durations of verdict tasks. That is the wrong
 slowness would follow the shard through all standbys. Workers instead report CPU time divided by the wall time in which they had something to compute.
 It sees throttling, stolen time and competing processes. It does not see a slower core, disk or link.
 
+The first rule took the best of three samples of 2 s, against a quarter of the median. On 496 machines it named none of three that shared their core with five busy loops.
+Their samples show why. A standby computed for about 3 s in a minute and a half, so it never had three samples. The host got 14% of the core during verdicts, but 41% during a burst of
+rollouts, when it had several runnable threads, and the best sample counted. We had assumed that a machine's share does not depend on the number of our threads.
+The rule is now the median of five samples of 0.5 s, against a third. An active probe would also measure an idle standby. It was rejected on paper: where 400 workers share a machine,
+probes of 0.2 s every 2 s would keep 40 cores busy, and so sustain the overload that triggered them.
+
+In that run a restarting host also waited for 60 s after the move of a dead one, because the rate was one a minute for a cluster of any size. It is now one in 16 hosts a minute.
+
 ## Witnesses
 
 Any set of workers is a safe witness set, as long as writes and the restart gate use the same one. All members were the set, so each

@@ -334,7 +334,9 @@ impl Leader {
         if kind == StatusKind::Outdated {
             return;
         }
-        self.registry.get_status(worker).inspect(|status| self.scheduler.handle_status(worker, status));
+        if let Some(status) = self.registry.get_status(worker) {
+            self.scheduler.handle_status(worker, status, self.replacements.is_slow(status));
+        }
         self.directives.set_waiting(worker, !has_quorum);
         // The next tick is soon enough for a standby.
         self.has_changes |=

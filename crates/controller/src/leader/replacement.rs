@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use metaroute_protocol::{
     Assignment, FaultyWorker, FleetStatus, Host, Lease, NodeState, Replacement, ShardId, WorkerFault, WorkerId,
+    WorkerStatus,
 };
 use metaroute_transport::NodeId;
 
@@ -19,7 +20,9 @@ use super::registry::MAX_RESTART_COUNT;
 use crate::state::{Change, State, count_tolerated_failures};
 
 /// A worker is slow if the median one gets this many times its CPU time.
-const SLOWDOWN_FACTOR: u8 = 4;
+const SLOWDOWN_FACTOR: u8 = 3;
+/// Hosts that are not silent are replaced at the rate of one for this many hosts in each elective interval, and at least one.
+const HOSTS_PER_ELECTIVE_MOVE: usize = 16;
 
 /// The steps of a replacement, in multiples of the replacement timeout.
 #[derive(Clone, Copy)]
@@ -45,7 +48,7 @@ impl Timeouts {
         self.0 * 6
     }
 
-    /// The least time between two replacements of hosts that are not silent.
+    /// The time for which a move counts against the rate of replacements of hosts that are not silent.
     fn get_elective_interval(self) -> Duration {
         self.0 * 3
     }
@@ -68,6 +71,10 @@ pub(super) struct Replacements {
 }
 
 impl Replacements {
+    pub(super) fn is_slow(&self, status: &WorkerStatus) -> bool {
+        status.core_percent.is_some_and(|percent| percent < self.median_core_percent / SLOWDOWN_FACTOR)
+    }
+
     pub(super) fn handle_state(&mut self, now: Duration, previous: &State, state: &State) {
         let revoked = state.fleet.hosts.iter().filter(|(_, host)| host.successor.is_some());
         let assignments = revoked.map(|(&shard, host)| Assignment { shard, generation: host.generation });
@@ -172,9 +179,7 @@ impl Leader {
             Some(WorkerFault::Restarting)
         } else {
             let status = self.registry.get_status(worker)?;
-            let is_slow = status
-                .core_percent
-                .is_some_and(|percent| percent < self.replacements.median_core_percent / SLOWDOWN_FACTOR);
+            let is_slow = self.replacements.is_slow(status);
             status.error.as_ref().map(|_| WorkerFault::Failing).or(is_slow.then_some(WorkerFault::Slow))
         }
     }
@@ -223,10 +228,10 @@ impl Leader {
         }
         let (faults, hosts) = (self.list_replaceable_shards(), &self.state.fleet.hosts);
         let is_elective = |shard| faults.get(shard).is_some_and(|&fault| fault != WorkerFault::Silent);
-        let last_move_time = self.replacements.move_times.values().max();
-        let mut can_start_elective = last_move_time
-            .is_none_or(|&time| self.now >= time + self.get_timeouts().get_elective_interval())
-            && !hosts.iter().any(|(shard, host)| host.successor.is_some() && is_elective(shard));
+        let is_recent = |&&time: &&Duration| self.now < time + self.get_timeouts().get_elective_interval();
+        let move_count = self.replacements.move_times.values().filter(is_recent).count()
+            + hosts.iter().filter(|(shard, host)| host.successor.is_some() && is_elective(shard)).count();
+        let mut elective_starts = move_count..(hosts.len() / HOSTS_PER_ELECTIVE_MOVE).max(1);
         let (mut changes, mut standbys) = (Vec::new(), None);
         for (shard, &host) in hosts {
             let successor = match (faults.get(shard), host.successor) {
@@ -235,7 +240,7 @@ impl Leader {
                     changes.extend(self.plan_move(*shard, host, fault).into_iter().flatten());
                     continue;
                 }
-                (Some(_), _) if is_elective(shard) && !std::mem::take(&mut can_start_elective) => None,
+                (Some(_), _) if is_elective(shard) && elective_starts.next().is_none() => None,
                 (Some(_), _) => {
                     let standbys =
                         standbys.get_or_insert_with(|| self.list_available_standbys().into_iter().peekable());

@@ -200,6 +200,23 @@ fn slow_hosts_are_replaced_one_at_a_time_by_warm_standbys_and_never_in_a_cycle()
 }
 
 #[test]
+fn a_large_cluster_replaces_several_faulty_hosts_in_a_minute() {
+    let mut cluster = Cluster::deploy_with_standbys(0, &load_policy("rasmark"), &create_network(80, 60), (36, 4));
+    cluster.run_seconds(2);
+    let hosts = list_hosts(&cluster);
+    assert_eq!(hosts.len(), 32);
+    cluster.kill_worker(WorkerId(hosts[0]));
+    cluster.run_seconds(25);
+    cluster.core_percents.extend(hosts[1..3].iter().map(|&id| (WorkerId(id), 30)));
+    // The rate is two a minute, and the dead host counts.
+    for (second_count, expected_count) in [(20, 2), (55, 3)] {
+        cluster.run_seconds(second_count);
+        assert_eq!(get_fleet_status(&mut cluster).replacements.len(), expected_count);
+    }
+    cluster.assert_converged();
+}
+
+#[test]
 fn an_overload_of_all_hosts_moves_nothing() {
     let mut cluster = start_cluster();
     cluster.core_percents.extend((1..=5).map(|id| (WorkerId(id), 5 + id as u8)));

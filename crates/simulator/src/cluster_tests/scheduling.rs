@@ -191,6 +191,16 @@ fn several_owners_of_a_share_divide_a_burst_and_a_wide_edit() {
 }
 
 #[test]
+fn a_share_goes_to_an_owner_that_is_not_slow() {
+    let mut cluster = start_cluster(40);
+    cluster.slowdowns.insert(WorkerId(1), 6.0);
+    cluster.core_percents.insert(WorkerId(1), 16);
+    cluster.run_seconds(2);
+    let timings = run_dry_runs(&mut cluster, 1);
+    assert!(timings.all_seconds < 0.11 && timings.repeated_count == 0, "{timings:?}");
+}
+
+#[test]
 fn rechecks_follow_each_other_until_they_have_covered_every_route() {
     let mut cluster = start_idle_cluster();
     cluster.run_seconds(20 * 60);

@@ -11,10 +11,13 @@ use rustix::time::ClockId;
 
 use super::read_clock;
 
-/// A sample covers at least this much busy time.
-const SAMPLE_DURATION: Duration = Duration::from_secs(2);
-/// The best of this many samples counts, so that one pause does not.
-const SAMPLE_COUNT: usize = 3;
+/// A sample covers at least this much busy time, and ends at least [`SAMPLE_INTERVAL`] after the previous one.
+const SAMPLE_DURATION: Duration = Duration::from_millis(500);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+/// The median of this many samples counts, so that neither one pause nor one fast computation does.
+const SAMPLE_COUNT: usize = 5;
+/// A worker that has been idle for this long may have become fast again.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(600);
 
 static METER: Mutex<Meter> = Mutex::new(Meter::new());
 
@@ -26,7 +29,8 @@ struct Meter {
     last_times: Times,
     /// Of the current sample.
     busy_times: Times,
-    percents: VecDeque<u8>,
+    /// The end time and the share of the core in percent, newest first.
+    samples: VecDeque<(Duration, u8)>,
 }
 
 impl Meter {
@@ -35,7 +39,7 @@ impl Meter {
             computation_count: 0,
             last_times: [Duration::ZERO; 2],
             busy_times: [Duration::ZERO; 2],
-            percents: VecDeque::new(),
+            samples: VecDeque::new(),
         }
     }
 
@@ -45,15 +49,19 @@ impl Meter {
                 [0, 1].map(|index| self.busy_times[index] + times[index].saturating_sub(self.last_times[index]));
         }
         (self.last_times, self.computation_count) = (times, self.computation_count.saturating_add_signed(count_change));
-        if self.busy_times[0] >= SAMPLE_DURATION {
+        self.samples.retain(|&(end_time, _)| times[0] < end_time + SAMPLE_LIFETIME);
+        let is_due = self.samples.front().is_none_or(|&(end_time, _)| times[0] >= end_time + SAMPLE_INTERVAL);
+        if is_due && self.busy_times[0] >= SAMPLE_DURATION {
             let [wall_time, cpu_time] = std::mem::take(&mut self.busy_times);
-            self.percents.push_front((100.0 * cpu_time.div_duration_f64(wall_time)).min(100.0) as u8);
-            self.percents.truncate(SAMPLE_COUNT);
+            self.samples.push_front((times[0], (100.0 * cpu_time.div_duration_f64(wall_time)).min(100.0) as u8));
+            self.samples.truncate(SAMPLE_COUNT);
         }
     }
 
     fn get_percent(&self) -> Option<u8> {
-        self.percents.iter().copied().max().filter(|_| self.percents.len() == SAMPLE_COUNT)
+        let mut percents = Vec::from_iter(self.samples.iter().map(|&(_, percent)| percent));
+        percents.sort_unstable();
+        (percents.len() == SAMPLE_COUNT).then(|| percents[SAMPLE_COUNT / 2])
     }
 }
 
@@ -91,11 +99,11 @@ pub(super) fn measure_core_percent() -> Option<u8> {
 mod tests {
     use super::*;
 
-    /// Each pair is the wall time and the CPU time of one computation, in milliseconds. Ten idle seconds precede it.
-    fn measure_percent(computations: &[[u64; 2]]) -> Option<u8> {
+    /// Each pair is the wall time and the CPU time of one computation, in milliseconds. `idle_seconds` precede each.
+    fn measure_percent(idle_seconds: u64, computations: &[[u64; 2]]) -> Option<u8> {
         let (mut meter, mut times) = (Meter::new(), [Duration::ZERO; 2]);
         for milliseconds in computations {
-            times[0] += Duration::from_secs(10);
+            times[0] += Duration::from_secs(idle_seconds);
             meter.record_change(times, 1);
             times = [0, 1].map(|index| times[index] + Duration::from_millis(milliseconds[index]));
             meter.record_change(times, -1);
@@ -105,8 +113,19 @@ mod tests {
 
     #[test]
     fn only_a_lasting_shortage_of_cpu_time_lowers_the_share() {
-        assert_eq!(measure_percent(&[[500, 125]; 12]), Some(25));
-        assert_eq!(measure_percent(&[[500, 125]; 11]), None);
-        assert_eq!(measure_percent(&[[2000, 8000], [60_000, 10], [2000, 100]]), Some(100));
+        assert_eq!(measure_percent(10, &[[100, 25]; 25]), Some(25));
+        assert_eq!(measure_percent(10, &[[100, 25]; 24]), None);
+        assert_eq!(measure_percent(0, &[[500, 125]; 16]), None);
+        assert_eq!(measure_percent(10, &[[500, 2000], [60_000, 10], [500, 500], [500, 500], [500, 10]]), Some(100));
+    }
+
+    #[test]
+    fn two_fast_computations_do_not_hide_a_shortage() {
+        assert_eq!(measure_percent(10, &[[500, 75], [500, 250], [500, 75], [500, 75], [500, 500]]), Some(15));
+    }
+
+    #[test]
+    fn old_samples_expire() {
+        assert_eq!(measure_percent(200, &[[500, 75]; 5]), None);
     }
 }

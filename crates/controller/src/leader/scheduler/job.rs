@@ -242,8 +242,7 @@ impl ScheduledJob {
 
     fn divide_job(&self, workers: &Workers) -> Vec<(WorkerId, SliceSet)> {
         // The routes of a rollout's dry run are the base of the next one, so its shares stay on their workers.
-        let get_load =
-            |worker: &Worker| if self.is_chained(WHOLE) { worker.is_converging.into() } else { worker.get_load() };
+        let get_load = |worker: &Worker| if self.is_chained(WHOLE) { worker.other_load } else { worker.get_load() };
         let (map, mut tasks) = (self.create_map(workers), Vec::new());
         for (worker, shares) in map.assign_shares(get_load) {
             let chunks = shares.chunks(if shares.len() > MAX_SHARES_PER_WORKER { shares.len() } else { 1 });

@@ -34,6 +34,9 @@ use super::{Intent, JobPlan, Output, RequestId};
 /// The reports of long tasks within this time are handled together.
 const LONG_REPORT_DELAY: Duration = Duration::from_millis(5);
 
+/// A slow worker counts as this many tasks behind, so a share goes to its other owners first.
+const SLOW_WORKER_LOAD: usize = 2;
+
 /// Who waits for a job.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Owner {
@@ -135,10 +138,10 @@ impl Scheduler {
     }
 
     /// A worker with a new boot identifier has lost its jobs and caches.
-    pub(super) fn handle_status(&mut self, worker: WorkerId, status: &WorkerStatus) {
+    pub(super) fn handle_status(&mut self, worker: WorkerId, status: &WorkerStatus, is_slow: bool) {
         if let Some(worker) = self.workers.get_mut(worker) {
-            worker.is_converging =
-                status.active.iter().chain(&status.prepared).any(|table| table.convergence.is_none());
+            let is_converging = status.active.iter().chain(&status.prepared).any(|table| table.convergence.is_none());
+            worker.other_load = usize::from(is_converging) + SLOW_WORKER_LOAD * usize::from(is_slow);
         }
         let boot_id = status.incarnation.boot_id;
         if self.boot_ids.insert(worker, boot_id).is_some_and(|previous| previous != boot_id) {

@@ -10,8 +10,8 @@ use super::queue::TaskQueue;
 pub(super) struct Worker {
     pub(super) id: WorkerId,
     pub(super) is_responsive: bool,
-    /// Whether its routers are exchanging routes, which takes half of the core from a job.
-    pub(super) is_converging: bool,
+    /// What else takes the core from a job, as a number of tasks: its routers' convergence, and other processes.
+    pub(super) other_load: usize,
     /// Whether the process has restarted, and has not converged its bases yet.
     pub(super) is_cold: bool,
     pub(super) queue: TaskQueue,
@@ -19,7 +19,7 @@ pub(super) struct Worker {
 
 impl Worker {
     pub(super) fn get_load(&self) -> usize {
-        self.queue.count_tasks() + usize::from(self.is_converging)
+        self.queue.count_tasks() + self.other_load
     }
 }
 
