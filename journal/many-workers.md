@@ -47,3 +47,17 @@ The dead host was replaced after 20 s. The restarting one was still being replac
 - **A worker** held 0.62 GiB at rest after the first rollout in the mean, and 1.03 after 46 more. No step ended with over 1.25.
 
 We had expected the first rollout's transfer to grow with the workers. It did not.
+
+## Why a wide edit does not get three times faster
+
+With 1,000 workers a share has seven owners, and six of them divide a wide edit's eight slices. `benchmark_slice` shows what such a part costs, on one loaded core, for three wide edits of the target:
+
+| part | model, ms | convergence, ms | comparison, ms | result, kB | with LZ4, kB |
+|---|--:|--:|--:|--:|--:|
+| a share: 8 slices of 1,136 | 15; 102; 304 | 469; 545; 631 | 45; 96; 43 | 66; 283; 91 | 123 for the second |
+| 2 slices | 10; 111; 357 | 178; 220; 207 | 16; 36; 10 | 46; 203; 47 | |
+| 1 slice | 10; 103; 429 | 171; 122; 173 | 8; 15; 8 | 19; 98; 40 | 28 for the second |
+
+An eighth of the prefixes costs a third to two thirds of the time. Every part builds the model, and converges at least one block over all 20,000 routers. Its result has counts for most routers and
+links, so eight parts send three times the bytes of the share: over 100 MB to the leader for the second edit. We had planned more and smaller slices, and these figures ended that plan.
+Results are now compressed. Zstandard would save another fifth of the bytes, at the price of a C library.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use metaroute_analysis::{AnalysisError, Executor, JobOutput, NetworkState};
 use metaroute_engine::Progress;
 use metaroute_policy::{Timings, catch_panic, time_stage};
-use metaroute_protocol::{Blob, BlobStore, JobError, JobPriority, JobRequest, NetworkReference, encode_value};
+use metaroute_protocol::{Blob, BlobStore, JobError, JobPriority, JobRequest, NetworkReference, encode_output};
 
 use crate::caches::{Caches, load_policy};
 
@@ -54,7 +54,7 @@ impl TaskRunner {
         self.use_executor(|executor| {
             let (output, timings) =
                 Timings::record(|| time_stage("worker: other", || self.compute_output(executor, task, progress)));
-            Ok(encode_value(&output?.with_timings(timings)))
+            Ok(encode_output(&output?.with_timings(timings)))
         })
     }
 

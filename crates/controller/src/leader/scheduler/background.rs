@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_analysis::{JobOutput, RECHECK_PART_COUNT, RecheckScope, Retention, SliceSet, Task};
-use metaroute_protocol::{Bytes, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, WorkerId};
+use metaroute_analysis::{RECHECK_PART_COUNT, RecheckScope, Retention, SliceSet, Task};
+use metaroute_protocol::{Bytes, ControllerMessage, HeldJobs, JobError, JobId, JobPriority, WorkerId, decode_output};
 
 use super::recheck::{Recheck, StateKey};
 use super::slice_map::{MAX_SHARES_PER_WORKER, SliceMap};
@@ -197,7 +197,7 @@ impl BackgroundJobs {
                 }
                 self.mismatches.insert(worker, message);
             }
-            let read_digest = |bytes: &Bytes| postcard::from_bytes::<JobOutput>(bytes).ok()?.get_recheck_digest();
+            let read_digest = |bytes: &Bytes| decode_output(bytes).ok()?.get_recheck_digest();
             self.recheck.record_share(now, key, &progress.slices.usual, result.as_ref().ok().and_then(read_digest));
             progress.rechecked_version = Some(version);
             if scope != RecheckScope::Changed {

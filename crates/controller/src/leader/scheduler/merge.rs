@@ -5,7 +5,7 @@ use std::time::Duration;
 use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_policy::catch_panic;
-use metaroute_protocol::Bytes;
+use metaroute_protocol::{Bytes, decode_output};
 use rayon::prelude::*;
 
 use super::Rank;
@@ -41,7 +41,7 @@ impl MergeTask {
             catch_panic(|| first.merge(second))?.map(|()| first).map_err(ApiError::internal)
         };
         let decode_result = |(time, bytes): TaskResult| {
-            let mut output = catch_panic(|| postcard::from_bytes::<JobOutput>(&bytes))?.map_err(ApiError::internal)?;
+            let mut output = catch_panic(|| decode_output(&bytes))?.map_err(ApiError::internal)?;
             output.set_finish_time(time);
             Ok(output)
         };
