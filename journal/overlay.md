@@ -41,9 +41,14 @@ The threshold is not tuned. On the [carrier of 6,000 routers](../docs/performanc
 routes of the full mesh, in 0.6 s. With reflectors it costs 7 billion route changes and 17 s, three times a convergence from empty tables.
 
 **Packets.** A *packet table* has the same format as a table of routes, with the IGP's next hops in place of the sessions. All folds
-of the analyses assume that paths end, so a router on a loop or before a router without the route selects `Originated` and is listed
-as a dead end. The alternative, teaching every fold about cycles and about matches that get shorter, would be exact for a next hop
-that has only a covering route. This one calls those packets dropped.
+of the analyses assume that paths end. At first each table therefore ended its own paths, on a loop or before a router without the route.
+That was wrong twice over: such a router forwards by a covering route, which can close a loop, and a longer match can break the loop of a
+shorter one. A dead end belongs to a *chain* of matches, not to a table. So tables now hold the raw next hops, and `Forwarding` ends
+paths at the dead ends of its chain, as it does at discards. No fold had to learn about cycles.
+
+Searching every chain for cycles would cost a pass over all routers. But the distance to the selected exit falls along most hops, so a
+table lists the few *deflections* where it does not, and the search starts only there. Under a failure it also starts at the changed routers,
+so a sweep records no dead ends.
 
 **Sweeps.** The sweeper runs 32 failures in the lanes of one block, all with one model. Here a failure changes the model, so each
 failure gets its own and the ordinary repair.

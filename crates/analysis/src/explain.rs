@@ -1,18 +1,17 @@
 //! Explains one route: each candidate, why it lost, and where a prohibited destination was stopped.
 
 use crate::error::{AnalysisError, Result};
-use crate::forwarding::{Origin, TableView, find_owner};
+use crate::forwarding::{Forwarding, Origin, TableView, find_owner};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
 use crate::replay::{ELIMINATION_REASON, PathEvaluator};
-use crate::routes::trace_packet;
 use crate::slice::list_origin_routers;
 use crate::{
     Candidate, CandidateOutcome, ExplainQuery, Explanation, ForwardingMatch, Lookup, PacketOutcome, RouteStatus,
 };
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_engine::{FibEntry, Model, Progress, Selection, Simulation, Table};
+use metaroute_engine::{Model, Progress, Selection, Simulation, Table};
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_policy::{EXIT_NAME, Program, Weight};
 use metaroute_selector::{find_covering_destinations, find_prefixes_within};
@@ -79,8 +78,6 @@ fn build_explanation(
                 .locate_source(routes.evaluator.find_discard(routes.destination, &routes.trace_path(endpoint)?)?),
         )
     });
-    let last_table = hops.last().and_then(|&(router, found)| Some((router, get_table(&simulation, found?))));
-    let final_arcs = last_table.into_iter().flat_map(|(router, table)| table.follow_dead_end(router));
     let get_name = |router| network.get_router_name(router).to_owned();
     let forwarding_matches = hops.iter().dedup_by(|left, right| left.1 == right.1).filter_map(|&(router, found)| {
         Some(ForwardingMatch { router: get_name(router), prefix: network.get_prefix(found?) })
@@ -94,12 +91,7 @@ fn build_explanation(
         status: RouteStatus::Prohibited,
         path: Vec::new(),
         forwarding_address,
-        forwarding_path: hops
-            .iter()
-            .map(|hop| hop.0)
-            .chain(final_arcs.map(|arc| network.get_sender(arc)))
-            .map(get_name)
-            .collect(),
+        forwarding_path: hops.iter().map(|hop| get_name(hop.0)).collect(),
         forwarding_outcome,
         discarding_rule,
         forwarding_matches: forwarding_matches.collect(),
@@ -132,56 +124,30 @@ fn build_explanation(
     Ok(explanation)
 }
 
-/// Returns [`trace_packet`] with its outcome. If that delivers the packet and another branch does not, it returns that one.
+/// Returns the routers that a packet with `matches`, longest first, visits from `start`, each with its match, and its outcome.
+/// Of several branches, it prefers one that does not deliver the packet.
 fn trace_worst_branch(
     simulation: &Simulation,
     start: RouterId,
     matches: &[DestinationId],
 ) -> (Vec<(RouterId, Option<DestinationId>)>, PacketOutcome) {
     let network = simulation.model().network();
-    let get_entry = |router, id| FibEntry {
-        selection: get_table(simulation, id).get_selection(router),
-        ..simulation.get_fib_entry(router, id)
-    };
-    let trace_from = |router| trace_packet(network, router, matches, get_entry);
-    let (mut stack, mut visited, mut selected) = (vec![(Vec::new(), start)], foldhash::HashSet::default(), None);
-    while let Some((mut hops, router)) = stack.pop() {
-        let first_index = hops.len();
-        hops.extend(trace_from(router));
-        let outcome = match hops[hops.len() - 1] {
-            (endpoint, Some(id)) if get_table(simulation, id).is_discarding(endpoint) => PacketOutcome::Discarded,
-            (endpoint, Some(id)) if let Some(end) = get_table(simulation, id).find_dead_end(endpoint) => {
-                if end.is_loop { PacketOutcome::Looping } else { PacketOutcome::Dropped }
-            }
-            end => find_outcome(network, matches, end).unwrap_or(PacketOutcome::Dropped),
-        };
-        if outcome != PacketOutcome::Delivered {
-            return (hops, outcome);
-        }
-        for (index, &(router, found)) in
-            hops.iter().enumerate().skip(first_index).filter(|(_, hop)| visited.insert(hop.0))
-        {
-            let branches = found.into_iter().flat_map(|id| simulation.get_fib_entry(router, id).branches);
-            stack.extend(branches.map(|arc| (hops[..=index].to_vec(), network.get_sender(arc))));
-        }
-        selected.get_or_insert(hops);
-    }
-    (selected.unwrap_or_default(), PacketOutcome::Delivered)
-}
-
-/// Returns the outcome of a packet that has `matches`, longest first, if it ends at an origination of `endpoint`.
-fn find_outcome(
-    network: &Network,
-    matches: &[DestinationId],
-    (endpoint, found): (RouterId, Option<DestinationId>),
-) -> Option<PacketOutcome> {
     let list_origins = |source: &Network, id| {
         source.get_originations(id).iter().map(|&entry| Origin::new(source, entry)).collect_vec()
     };
-    let origin = list_origins(network, found?).into_iter().find(|origin| origin.router == endpoint)?;
+    let origins = matches.iter().map(|&id| list_origins(network, id)).collect_vec();
     let owner = find_owner([&network.without_events(), network], matches.iter().copied())
-        .map(|(source, id)| list_origins(source, id))?;
-    Some(origin.find_outcome(found != matches.first().copied(), &owner))
+        .map_or(Vec::new(), |(source, id)| list_origins(source, id));
+    let views = matches.iter().zip(&origins);
+    let views = views.map(|(&id, origins)| TableView { origins, ..TableView::from_table(get_table(simulation, id)) });
+    let open = Forwarding { owner: &owner, ..Forwarding::from_tables(simulation.model(), views) };
+    let dead_ends = open.compute_dead_ends(std::iter::empty());
+    let forwarding = open.with_dead_ends(&dead_ends);
+    let path = forwarding.trace_path(start, true).unwrap_or(Path { router: start, arcs: Vec::new() });
+    let hops = path.list_routers(network).map(|id| (id, forwarding.find_match_index(id).map(|index| matches[index])));
+    let hops = hops.collect_vec();
+    let endpoint = hops[hops.len() - 1].0;
+    (hops, if forwarding.loops_at(endpoint) { PacketOutcome::Looping } else { forwarding.find_outcome(endpoint) })
 }
 
 /// Returns the lowest address of `block` that none of `sorted_prefixes`, which are within `block`, contains.

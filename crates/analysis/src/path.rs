@@ -1,5 +1,6 @@
 //! Paths, traced through the selections of routers.
 
+use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::{ArcId, Network, RouterId};
 
@@ -11,14 +12,18 @@ pub(crate) struct Path {
 }
 
 impl Path {
-    /// Follows the selections from `router`; `None` if it has no route.
+    /// Follows the selections from `router`; `None` if it has no route. A loop ends at the first router that repeats.
     pub(crate) fn trace(
         network: &Network,
         router: RouterId,
         get_selection: impl Fn(RouterId) -> Selection,
     ) -> Option<Self> {
-        (get_selection(router) != Selection::Prohibited)
-            .then(|| Self { router, arcs: follow_selections(network, router, get_selection).collect() })
+        (get_selection(router) != Selection::Prohibited).then_some(())?;
+        let mut arcs = Vec::from_iter(follow_selections(network, router, get_selection));
+        if arcs.len() == network.router_count() {
+            arcs = arcs.into_iter().unique().collect();
+        }
+        Some(Self { router, arcs })
     }
 
     /// Returns the routers from `router` to the origin.
@@ -27,8 +32,8 @@ impl Path {
     }
 }
 
-/// Returns the arcs that the routers select, from `router` on. It ends on a loop too, which only a table that fails the
-/// audit has.
+/// Returns the arcs that the routers select, from `router` on. It ends on a loop too, which only a packet table has, or
+/// one that fails the audit.
 #[inline]
 pub(crate) fn follow_selections(
     network: &Network,

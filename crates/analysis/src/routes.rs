@@ -86,7 +86,7 @@ pub(crate) fn trace_packet(
 ) -> Vec<(RouterId, Option<DestinationId>)> {
     let get_selection = |router, destination| match get_fib_entry(router, destination) {
         FibEntry { is_discard: true, .. } => Selection::Originated,
-        entry => entry.selection,
+        entry => entry.igp_arc.map_or(entry.selection, Selection::Learned),
     };
     let find_match = |router| {
         destinations.iter().copied().find(|&destination| get_selection(router, destination) != Selection::Prohibited)
@@ -125,17 +125,13 @@ pub fn list_routes<'a>(
             .and_then(|destination| Path::trace(network, router, |router| get_selection(router, destination)));
         let names = list_names(path.as_ref(), network);
         let hops = match lookup {
-            // Selections alone do not show the IGP path that a session stands for.
-            Lookup::Address(_) if !network.has_sessions_file() => {
-                trace_packet(network, router, &destinations[index], &get_fib_entry)
-            }
-            _ => Vec::new(),
+            Lookup::Address(_) => trace_packet(network, router, &destinations[index], &get_fib_entry),
+            Lookup::Prefix(_) => Vec::new(),
         };
         let entry = found.destination.map(|destination| get_fib_entry(router, destination));
-        let next_hops =
-            entry.iter().flat_map(|entry| &entry.branches).map(|&arc| network.get_router_name(network.get_sender(arc)));
+        let next_hops = entry.iter().flat_map(FibEntry::list_arcs).map(|arc| network.get_sender(arc));
         Some(RouteRow {
-            other_next_hops: next_hops.dedup().filter(|&name| name != names[1]).join(" "),
+            other_next_hops: next_hops.unique().skip(1).map(|router| network.get_router_name(router)).join(" "),
             discards: entry.as_ref().is_some_and(|entry| entry.is_discard),
             prefix: found.prefix,
             router: network.get_router_name(router).to_owned(),

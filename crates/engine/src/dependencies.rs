@@ -200,7 +200,7 @@ fn evaluate_rules(simulation: &Simulation, counts: &mut [usize]) -> (Option<Vec<
     for (rule, count) in model.dependencies.rules.iter().zip(counts) {
         let live = rule.list_routers(model).filter(|&router| model.network().is_router_live(router)).collect_vec();
         let (mut lacking, witnesses) = (live.clone(), &rule.candidates[..*count]);
-        let get_table = |class| simulation.get_table(class).clone();
+        let get_table = |class: ClassId| simulation.tables[class.index()].clone();
         needed_counts.push(rule.remove_satisfied_routers(
             (simulation, &mut block),
             (witnesses, get_table),

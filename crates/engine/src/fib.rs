@@ -1,13 +1,15 @@
 //! What a router does with the packets that match one destination.
 
 use crate::{Model, Selection};
-use metaroute_network::ArcId;
+use metaroute_network::{ArcId, RouterId};
 use serde::{Deserialize, Serialize};
 
 /// One entry of a router's forwarding information base.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FibEntry {
     pub selection: Selection,
+    /// If the selected arc is an iBGP session: the physical arc that carries the packets in its place.
+    pub igp_arc: Option<ArcId>,
     /// With `multipath`: the other arcs that carry packets, in tie-break order.
     pub branches: Box<[ArcId]>,
     /// Whether the router advertises the route, but ends its packets. It then has no branches.
@@ -15,30 +17,45 @@ pub struct FibEntry {
 }
 
 impl FibEntry {
-    /// `ties` are those of the selected arc, in tie-break order.
+    /// `ties` are those of the selected arc, in tie-break order. `get_exit` returns the exit of the route that a session offers.
     pub(crate) fn new(
         model: &Model,
         selection: Selection,
-        ties: impl Iterator<Item = ArcId>,
+        (ties, get_exit): (impl Iterator<Item = ArcId>, impl Fn(ArcId) -> RouterId),
         is_discard: bool,
     ) -> Self {
         let max_branch_count =
             model.multipath().filter(|_| !is_discard).map_or(0, |multipath| multipath.max_link_count - 1);
-        Self { selection, branches: ties.take(max_branch_count).collect(), is_discard }
+        if let (Selection::Learned(arc), Some(overlay)) = (selection, model.bindings().find_session_overlay())
+            && model.network().is_session(arc)
+        {
+            let (router, tied_exits) = (model.network().get_receiver(arc), Vec::from_iter(ties.map(&get_exit)));
+            let (igp_arc, ties) = overlay.igp.find_next_arcs(router, (get_exit(arc), &tied_exits), true);
+            return Self {
+                selection,
+                igp_arc: Some(igp_arc),
+                branches: ties.take(max_branch_count).collect(),
+                is_discard,
+            };
+        }
+        Self { selection, igp_arc: None, branches: ties.take(max_branch_count).collect(), is_discard }
     }
 }
 
 impl From<Selection> for FibEntry {
     fn from(selection: Selection) -> Self {
-        Self { selection, branches: Box::default(), is_discard: false }
+        Self { selection, igp_arc: None, branches: Box::default(), is_discard: false }
     }
 }
 
 impl FibEntry {
     /// Returns the arcs that carry the packets, the selected one first.
     pub fn list_arcs(&self) -> impl Iterator<Item = ArcId> {
-        let selected =
-            if let (Selection::Learned(arc), false) = (self.selection, self.is_discard) { Some(arc) } else { None };
+        let selected = if let (Selection::Learned(arc), false) = (self.selection, self.is_discard) {
+            self.igp_arc.or(Some(arc))
+        } else {
+            None
+        };
         selected.into_iter().chain(self.branches.iter().copied())
     }
 }

@@ -60,7 +60,6 @@ pub use fib::FibEntry;
 pub use lane_slots::{vectorize, visit_slot_lanes};
 pub use model::Model;
 
-pub use packet_tables::DeadEnd;
 pub use progress::Progress;
 pub use shard::{
     BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, OpenGroup, Plane, RepairCosts, RepairStrategy,

@@ -1,33 +1,22 @@
 //! The tables by which packets are forwarded if routes cross iBGP sessions.
 //!
 //! Each router sends a packet to its IGP next hop toward the exit of its own route, and that router looks it up again. A
-//! *packet table* has those physical arcs in place of the sessions, so the analyses read it like any other table. Where the
-//! packets go no further, it has a [`DeadEnd`] that selects `Originated`. So its paths have no loop either.
+//! *packet table* has those physical arcs in place of the sessions. Unlike the paths of routes, its paths can loop, or lead
+//! to a router that lacks the route.
 
-use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
+use crate::table::{FIRST_ARC_SLOT, PROHIBITED_SLOT};
 use crate::ties::Ties;
 use crate::{Model, Selection, Table};
 use itertools::Itertools;
 use metaroute_network::{ArcId, ExitTree, Igp, Network, RouterId};
 use std::sync::Arc;
 
-/// A router that has a route, but whose packets do not arrive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DeadEnd {
-    pub router: RouterId,
-    /// The arc whose sender is the next hop.
-    pub arc: ArcId,
-    /// Whether the packets return to `router`. Otherwise the next hop has no route.
-    pub is_loop: bool,
-}
-
 /// What a packet table is derived from.
 #[derive(Clone)]
 pub(crate) struct Derivation {
     routes: Arc<Table>,
     trees: Vec<(RouterId, Arc<ExitTree>)>,
-    /// Sorted by router.
-    dead_ends: Vec<DeadEnd>,
+    deflections: Vec<RouterId>,
 }
 
 impl Table {
@@ -36,32 +25,11 @@ impl Table {
         self.derivation.as_ref().map_or(self, |derivation| &derivation.routes)
     }
 
-    /// Sorted by router.
+    /// Returns, in ascending order, the routers that receive packets but are no nearer to an exit than the sender, or have
+    /// no route. Each loop has one. Only a packet table has any.
     #[inline]
-    pub fn dead_ends(&self) -> &[DeadEnd] {
-        self.derivation.as_ref().map_or(&[], |derivation| &derivation.dead_ends)
-    }
-
-    #[inline]
-    pub fn find_dead_end(&self, router: RouterId) -> Option<DeadEnd> {
-        let dead_ends = self.dead_ends();
-        dead_ends.binary_search_by_key(&router, |end| end.router).ok().map(|index| dead_ends[index])
-    }
-
-    /// Yields the arcs that packets take from the dead end `router`: once around its loop, or to the router that drops them.
-    pub fn follow_dead_end(&self, router: RouterId) -> impl Iterator<Item = ArcId> {
-        let find_next = move |end: &DeadEnd| {
-            self.find_dead_end(self.format.network.get_sender(end.arc)).filter(|next| next.router != router)
-        };
-        std::iter::successors(self.find_dead_end(router), find_next).map(|end| end.arc)
-    }
-
-    /// Returns the routers that are not the same dead end in both tables. One may repeat.
-    pub fn list_dead_end_differences<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = RouterId> {
-        let list_missing = |[own, other]: [&'a Self; 2]| {
-            own.dead_ends().iter().filter(move |&&end| other.find_dead_end(end.router) != Some(end))
-        };
-        [[self, other], [other, self]].into_iter().flat_map(list_missing).map(|end| end.router)
+    pub fn deflections(&self) -> &[RouterId] {
+        self.derivation.as_ref().map_or(&[], |derivation| &derivation.deflections)
     }
 
     /// Whether this is the packet table of `routes` under `igp`.
@@ -78,28 +46,41 @@ pub(crate) fn derive_packet_table(model: &Model, igp: &Igp, routes: &Arc<Table>)
     let (network, format) = (model.network(), &routes.format);
     let mut slots = network.list_routers().map(|router| routes.get_slot(router.index())).collect_vec();
     let (exits, mut trees) = (find_exits(network, &slots), Vec::<(RouterId, Arc<ExitTree>)>::new());
-    let mut tied_bits = routes.list_ties().filter_map(|arc| format.bundles.find_bit(arc)).collect_vec();
+    let is_exit = |router: RouterId| exits[router.index()] == router;
+    let external_ties = routes.list_ties().filter(|&arc| is_exit(network.get_receiver(arc)));
+    let mut tied_bits = external_ties.filter_map(|arc| format.bundles.find_bit(arc)).collect_vec();
+    let (mut deflections, mut tied_exits) = (Vec::new(), Vec::new());
     for (router, &exit) in network.list_routers().zip(&exits).filter(|&(router, &exit)| router != exit) {
-        let tree = igp.load_tree(exit);
-        if trees.iter().rev().all(|&(other, _)| other != exit) {
-            trees.push((exit, tree.clone()));
+        tied_exits.splice(.., routes.list_ties_at(router).map(|arc| exits[network.get_sender(arc).index()]));
+        for &exit in tied_exits.iter().chain([&exit]) {
+            if trees.iter().rev().all(|&(other, _)| other != exit) {
+                trees.push((exit, igp.load_tree(exit).clone()));
+            }
         }
-        let arcs = &network.get_incoming_arcs(router)[tree.get_arc_index(router)..];
+        let tree = igp.load_tree(exit);
         slots[router.index()] = FIRST_ARC_SLOT + tree.get_arc_index(router) as u32;
-        let parallel_arcs = arcs[1..].iter().take_while(|&&arc| network.get_sender(arc) == network.get_sender(arcs[0]));
-        let ties = parallel_arcs.filter(|&&arc| igp.is_competitive(tree, arc));
-        tied_bits.extend(ties.filter_map(|&arc| format.bundles.find_bit(arc)));
+        let mut visit_arc = |arc: ArcId| {
+            let (next_hop, next_exit) = (network.get_sender(arc), exits[network.get_sender(arc).index()]);
+            let is_nearer = match next_exit == next_hop {
+                true => slots[next_hop.index()] != PROHIBITED_SLOT,
+                false => igp.load_tree(next_exit).get_distance(next_hop) < tree.get_distance(router),
+            };
+            deflections.extend((!is_nearer).then_some(next_hop));
+        };
+        let (selected, ties) = igp.find_next_arcs(router, (exit, &tied_exits), format.bundles.is_multipath);
+        visit_arc(selected);
+        tied_bits.extend(ties.inspect(|&arc| visit_arc(arc)).filter_map(|arc| format.bundles.find_bit(arc)));
     }
-    let dead_ends = find_dead_ends(network, &slots);
-    dead_ends.iter().for_each(|end| slots[end.router.index()] = ORIGINATED_SLOT);
-    tied_bits.retain(|&bit| slots[format.bundles.get_bundle(bit).receiver.index()] != ORIGINATED_SLOT);
+    deflections.sort_unstable();
+    deflections.dedup();
     let pack_word = |bytes: &[(u32, u32)]| {
         bytes.iter().rfold(0, |word, &(router, shift)| word << 8 | u64::from(slots[router as usize] >> shift & 0xff))
     };
     let mut table =
         Table::new(format.clone(), format.bytes.chunks(8).map(pack_word).collect(), routes.findings.clone());
     table.ties = Ties::from_bits(tied_bits.into_iter().sorted_unstable());
-    table.derivation = Some(Box::new(Derivation { routes: routes.clone(), trees, dead_ends }));
+    table.derivation = Some(Box::new(Derivation { routes: routes.clone(), trees, deflections }));
+    table.discards = routes.discards.clone();
     table
 }
 
@@ -123,30 +104,4 @@ fn find_exits(network: &Network, slots: &[u32]) -> Vec<RouterId> {
         }
     }
     exits
-}
-
-fn find_dead_ends(network: &Network, slots: &[u32]) -> Vec<DeadEnd> {
-    let get_selection = |router: RouterId| Selection::from_slot(network, router, slots[router.index()]);
-    let find_arc = |router| if let Selection::Learned(arc) = get_selection(router) { Some(arc) } else { None };
-    // By router: where the walk that has visited it started.
-    let (mut starts, mut dead_ends) = (vec![None; slots.len()], Vec::new());
-    for start in network.list_routers() {
-        let mut router = start;
-        while starts[router.index()].is_none()
-            && let Some(arc) = find_arc(router)
-        {
-            let next_hop = network.get_sender(arc);
-            starts[router.index()] = Some(start);
-            if get_selection(next_hop) == Selection::Prohibited {
-                dead_ends.push(DeadEnd { router, arc, is_loop: false });
-            } else if starts[next_hop.index()] == Some(start) {
-                let find_next = |&last: &ArcId| find_arc(network.get_sender(last)).filter(|&next| next != arc);
-                let arcs = std::iter::successors(Some(arc), find_next);
-                dead_ends.extend(arcs.map(|arc| DeadEnd { router: network.get_receiver(arc), arc, is_loop: true }));
-            }
-            router = next_hop;
-        }
-    }
-    dead_ends.sort_unstable_by_key(|end| end.router);
-    dead_ends
 }

@@ -160,6 +160,16 @@ impl Simulation {
     /// Returns [`Self::get_selection`] with the way in which `router` forwards by it.
     pub fn get_fib_entry(&self, router: RouterId, destination: DestinationId) -> FibEntry {
         let Some(table) = self.find_routes(destination) else { return Selection::Prohibited.into() };
-        FibEntry::new(&self.model, table.get_selection(router), table.list_ties_at(router), table.is_discarding(router))
+        let network = self.model.network();
+        let find_sender = |&router: &RouterId| match table.get_selection(router) {
+            Selection::Learned(arc) if network.is_session(arc) => Some(network.get_sender(arc)),
+            _ => None,
+        };
+        let get_exit = |arc| {
+            let senders = std::iter::successors(Some(network.get_sender(arc)), find_sender);
+            senders.take(network.router_count()).last().expect("the arc has a sender")
+        };
+        let ties = (table.list_ties_at(router), get_exit);
+        FibEntry::new(&self.model, table.get_selection(router), ties, table.is_discarding(router))
     }
 }

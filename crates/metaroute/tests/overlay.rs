@@ -116,35 +116,56 @@ fn loop_fails_reachable_and_is_a_finding_of_the_gate() {
 }
 
 #[test]
-fn assertion_that_a_covering_route_can_violate_is_undecided() {
-    // Only fjord and heath have the /24. Glen forwards their packets to larch by the /16 of isle.
-    let network = write_line("fjord,heath,client\nisle,glen,client");
-    let links = "router,neighbor,metric\nfjord,glen,10\nglen,heath,10\nglen,isle,10\nfjord,rowan,1\nisle,larch,1";
-    write_file(&network, "links.csv", links);
-    write_file(&network, "routers.csv", "name,asn\nfjord,64500\nglen,64500\nheath,64500\nisle,64500\nlarch,1\nrowan,2");
-    let policy = write_policy(&network, FEWEST);
-    let intent = write_file(
-        &network,
-        "intent.txt",
-        "avoid name=isle from name=heath to 198.51.100.0/24\nreachable from name=fjord to 198.51.100.0/24",
+fn router_without_the_route_forwards_by_a_covering_one() {
+    // Only fjord and heath have the /24. Glen is between them, and hears only isle.
+    let network = write_network(
+        "fjord,64500\nglen,64500\nheath,64500\nisle,64500\nlarch,1\nrowan,2",
+        "",
+        "198.51.100.0/24,rowan,2,\n198.51.0.0/16,larch,1,",
     );
-    for (covering_row, expected_counts) in [("", [2, 0]), ("198.51.0.0/16,larch,1,", [1, 1])] {
-        let destinations = format!("prefix,router,as_path,med\n198.51.100.0/24,rowan,2,\n{covering_row}");
-        write_file(&network, "destinations.csv", destinations);
-        let report = run_json(0, &[&"simulate", &policy, &"--network", &network.path(), &"--assertions", &intent]);
-        let counts = ["assertions", "undecided_assertions"].map(|key| report[key].as_array().map_or(0, Vec::len));
-        assert_eq!(counts, expected_counts, "{report}");
+    write_file(&network, "sessions.csv", "router,neighbor,role\nfjord,heath,client\nisle,glen,client");
+    let policy = write_policy(&network, FEWEST);
+    let intent = write_file(&network, "intent.txt", "avoid name=isle from name=heath to 198.51.100.0/24");
+    let (prefixes, routes) = (write_file(&network, "prefixes.txt", "198.51.100.1"), network.path().join("routes.csv"));
+    for (isle_link, status, path, outcome) in
+        [("glen,isle", 1, "heath glen isle larch", "discarded"), ("heath,isle", 0, "heath glen heath", "looping")]
+    {
+        let links = format!(
+            "router,neighbor,metric\nfjord,glen,10\nglen,heath,10\n{isle_link},10\nfjord,rowan,1\nisle,larch,1"
+        );
+        write_file(&network, "links.csv", links);
+        assert_eq!(describe_packets(&policy, &network, "heath"), format!("{path} {outcome}"));
+        let simulate: common::Arguments =
+            &[&"simulate", &policy, &"--network", &network.path(), &"--assertions", &intent];
+        let report = run_json(status, &[simulate, &[&"--prefixes", &prefixes, &"--routes-out", &routes]].concat());
+        assert_eq!(report["warnings"].to_string().contains("forwarding loop"), outcome == "looping", "{report}");
+        assert_contains(&std::fs::read_to_string(&routes).unwrap(), &format!("198.51.100.1,,{path},"));
     }
+}
+
+#[test]
+fn removed_session_is_the_cause_although_its_routers_share_a_link() {
+    let [old, new] = [ALIGNED, "fjord,isle,peer\nisle,glen,client\nisle,heath,client"].map(write_line);
+    let policy = write_policy(&new, FEWEST);
+    let report = run_json(0, &[&"simulate", &policy, &"--network", &new.path(), &"--base-network", &old.path()]);
+    assert_eq!(report["diff"]["samples"][0]["cause"], "an iBGP session on the old path is removed");
 }
 
 #[test]
 fn missing_announcement_column_is_an_error_beside_a_column_that_the_policy_does_not_read() {
     let network = write_line(ALIGNED);
     let policy = write_policy(&network, &format!("filter({FEWEST}) {{ deny receive route.path has 64510 }}"));
-    for (column, status, message) in
-        [("med", 0, "origin.as_path is always absent"), ("path", 2, "no column \"as_path\"")]
-    {
-        write_file(&network, "destinations.csv", format!("prefix,router,{column}\n198.51.100.0/24,larch,7"));
+    for (columns, status, message) in [
+        ("med\n7", 0, "origin.as_path is always absent"),
+        ("as_path\n7", 0, "origin.med is always absent"),
+        ("path\n7", 2, "no column \"as_path\""),
+        ("as_path,metric\n7,7", 2, "no column \"med\""),
+    ] {
+        write_file(
+            &network,
+            "destinations.csv",
+            format!("prefix,router,{}", columns.replace('\n', "\n198.51.100.0/24,larch,")),
+        );
         let output = run_command(&[&"simulate", &policy, &"--network", &network.path()]).assert_status(status);
         assert_contains(&(output.stdout + &output.stderr), message);
     }

@@ -172,3 +172,20 @@ fn cycles_and_misuse_are_errors() {
     let old = "let discard = true  policy p = filter(distance(max = 9) { originate 0  extend add 1 }) { deny discard }";
     assert_eq!(run_json(0, &[&"check", &write_file(&fixture.0, "old.mr", old)])["accepted"], true);
 }
+
+#[test]
+fn assertion_on_an_address_judges_only_its_longest_prefix_in_both_versions() {
+    let [base, changed] = ["", "10.0.0.9/32,c\n10.0.0.128/25,a"].map(|rows| {
+        let directory = tempfile::TempDir::new().unwrap();
+        write_file(&directory, "routers.csv", "name\na\nb\nc");
+        write_file(&directory, "links.csv", "router,neighbor\na,b\nb,c");
+        write_file(&directory, "destinations.csv", format!("prefix,router\n10.0.0.0/24,b\n{rows}"));
+        directory
+    });
+    let policy = write_file(&base, "policy.mr", "policy hops = distance(max = 9) { originate 0  extend add 1 }");
+    let intent = write_file(&base, "intent.txt", "origin name=c to 10.0.0.9\norigin name=b to 10.0.0.8");
+    let networks: common::Arguments = &[&"--network", &changed.path(), &"--base-network", &base.path()];
+    let report =
+        run_json(0, &[&[&"simulate" as _, &policy as _, &"--assertions" as _, &intent as _], networks].concat());
+    assert_eq!([0, 1].map(|index| &report["assertions"][index]["violation_count"]), [0, 0], "{report}");
+}

@@ -303,10 +303,7 @@ impl Binder<'_> {
         let column = match table.require_column(name) {
             Ok(column) => column,
             Err(_) if profiles.is_empty() => return Ok(vec![Vec::new(); count]),
-            Err(problem)
-                if attribute.is_optional
-                    && (attribute.source == AttributeSource::Cell || self.can_omit_column(attribute, name, table)) =>
-            {
+            Err(problem) if attribute.is_optional && self.can_omit_column(attribute, name, table) => {
                 let message =
                     format!("{}.{name} is always absent: {}", attribute.scope, table.locate_in_header(problem));
                 self.warnings.push(Diagnostic::warning(attribute.span, message));
@@ -371,17 +368,17 @@ impl Binder<'_> {
         }
     }
 
-    /// Whether `table` may lack the column `name` of `attribute`: it belongs to the announcements of external routers, and the
-    /// policy reads every column of `table`, so that none is a misspelling of `name`.
+    /// Whether `table` may lack the column `name` of the optional `attribute`. For one that belongs to the announcements of
+    /// external routers, the policy must read every column of `table`, so that none is a misspelling of `name`.
     fn can_omit_column(&self, attribute: &Attribute, name: &str, table: &Attributes) -> bool {
         let attributes = &self.program.attributes;
         let is_read = |column: &String| {
             attributes.iter().any(|own| own.scope == Scope::Origin && own.get_column() == Some(column.as_str()))
         };
-        attributes.iter().any(|own| own.source == AttributeSource::ClosedSession)
+        let is_announced = attributes.iter().any(|own| own.source == AttributeSource::ClosedSession)
             && attribute.scope == Scope::Origin
-            && ["as_path", "communities"].contains(&name)
-            && table.columns().iter().all(is_read)
+            && ["as_path", "communities", "med"].contains(&name);
+        if is_announced { table.columns().iter().all(is_read) } else { attribute.source == AttributeSource::Cell }
     }
 
     fn intern_symbol(&mut self, text: &str) -> u32 {

@@ -111,9 +111,30 @@ impl Igp {
     }
 
     /// Whether the path over `arc` is no longer than that of its receiver in `tree`.
-    pub fn is_competitive(&self, tree: &ExitTree, arc: ArcId) -> bool {
+    fn is_competitive(&self, tree: &ExitTree, arc: ArcId) -> bool {
         let [own, next] = [arc, arc.reverse()].map(|arc| tree.distances[self.graph.receivers[arc.index()].index()]);
         next.saturating_add(self.costs[arc.index()]) <= own.min(self.max_distance)
+    }
+
+    /// Returns the arc over which `router` forwards to `exit`, then its other arcs on a shortest path to that or to one of
+    /// `tied_exits`, in tie-break order. Unless `is_multipath`, those are only the parallel ones.
+    #[inline]
+    pub fn find_next_arcs(
+        &self,
+        router: RouterId,
+        (exit, tied_exits): (RouterId, &[RouterId]),
+        is_multipath: bool,
+    ) -> (ArcId, impl Iterator<Item = ArcId>) {
+        let (arcs, index) = (self.graph.get_incoming_arcs(router), self.load_tree(exit).get_arc_index(router));
+        let get_sender = |arc: ArcId| self.graph.receivers[arc.reverse().index()];
+        let (selected, first_index) = (arcs[index], if is_multipath { 0 } else { index + 1 });
+        let others = arcs[first_index..].iter().copied();
+        let others = others.take_while(move |&arc| is_multipath || get_sender(arc) == get_sender(selected));
+        let is_shortest = move |&arc: &ArcId| {
+            arc != selected
+                && tied_exits.iter().chain([&exit]).any(|&exit| self.is_competitive(self.load_tree(exit), arc))
+        };
+        (selected, others.filter(is_shortest))
     }
 
     #[cold]

@@ -145,6 +145,15 @@ impl PrefixSelector {
         self.resolve_in_versions(&[network])
     }
 
+    /// Returns the addresses and a list of the other items, unless there is no address.
+    pub fn split_addresses(&self, network: &Network) -> Option<(Vec<IpAddr>, PrefixList)> {
+        let (addresses, ranges): (Vec<_>, _) = self.0.iter().partition_map(|&item| match item {
+            PrefixItem::Address(address) => itertools::Either::Left(address),
+            range => itertools::Either::Right(range),
+        });
+        (!addresses.is_empty()).then(|| (addresses, Self(ranges).resolve_list(network)))
+    }
+
     /// Returns the items that select no destination, sorted. `tree` is that of `network`.
     pub fn list_unmatched_items(&self, network: &Network, tree: &PrefixTree) -> Vec<PrefixItem> {
         let has_match = |range| tree.list_range(range).next().is_some();

@@ -135,12 +135,24 @@ impl Oracle {
         let network = &self.network;
         let ties = program.multipath.map(|multipath| (self.list_ties(program), multipath.max_link_count - 1));
         let create_entry = |router, destination: DestinationId| {
-            let branches = ties.iter().flat_map(|(ties, max_count)| {
-                ties[destination.index()].iter().filter(|&&arc| network.get_receiver(arc) == router).take(*max_count)
-            });
+            let tied_arcs = ties.iter().flat_map(|(ties, _)| &ties[destination.index()]).copied();
+            let mut branches = Vec::from_iter(tied_arcs.filter(|&arc| network.get_receiver(arc) == router));
+            let (selection, mut igp_arc) = (self.get_selection(router, destination), None);
+            if let (Selection::Learned(arc), Some(bound)) = (selection, self.bindings.find_session_overlay())
+                && network.is_session(arc)
+            {
+                let get_exit = |arc| {
+                    let weight =
+                        &self.get_route(network.get_sender(arc), destination).expect("it offers a route").weight;
+                    RouterId(program.components[bound.overlay.exit].measure_value(&weight.0[bound.overlay.exit]) as u32)
+                };
+                let tied_exits = Vec::from_iter(branches.drain(..).map(get_exit));
+                let (selected, others) = bound.igp.find_next_arcs(router, (get_exit(arc), &tied_exits), true);
+                (igp_arc, branches) = (Some(selected), others.collect());
+            }
             let is_discard = self.is_discarding(program, router, destination);
-            let branches = branches.copied().filter(|_| !is_discard).collect();
-            FibEntry { selection: self.get_selection(router, destination), branches, is_discard }
+            branches.truncate(ties.as_ref().filter(|_| !is_discard).map_or(0, |&(_, max_count)| max_count));
+            FibEntry { selection, igp_arc, branches: branches.into(), is_discard }
         };
         let list_entries = |router| network.list_destinations().map(|id| create_entry(router, id)).collect();
         network.list_routers().map(list_entries).collect()

@@ -116,7 +116,17 @@ impl OverlayCase {
         self.log.push(event);
     }
 
-    /// Returns the route of each router in `network`, which is a state of this case. An external router has none.
+    /// Returns the longest match of each router for the packets of `destination`.
+    pub fn solve_forwarding(&self, network: &Network, destination: DestinationId) -> Vec<Option<BgpRoute>> {
+        let prefixes = std::iter::successors(Some(network.get_prefix(destination)), |prefix| prefix.supernet());
+        let tables = prefixes.filter_map(|prefix| Some(self.solve_bgp(network, network.find_destination(&prefix)?)));
+        let merge = |longer: Vec<Option<_>>, shorter| {
+            longer.into_iter().zip(shorter).map(|(own, other)| own.or(other)).collect()
+        };
+        tables.reduce(merge).expect("the destination matches")
+    }
+
+    /// Returns the route of each router in `network`, which is a state of this case.
     pub fn solve_bgp(&self, network: &Network, destination: DestinationId) -> Vec<Option<BgpRoute>> {
         let solver = Solver { case: self, network, distances: compute_distances(network, self.metric_column) };
         let entering = network.list_routers().map(|router| solver.list_entering(router, destination)).collect_vec();
@@ -130,9 +140,11 @@ impl OverlayCase {
             };
             let next = network.list_routers().map(select).collect_vec();
             if std::mem::replace(&mut selections, next) == selections {
-                let convert =
-                    |(router, selection): (_, Option<Candidate>)| Some(solver.resolve_route(router, selection?));
-                return network.list_routers().zip(selections).map(convert).collect();
+                let resolve_route = |router: RouterId| match &selections[router.index()] {
+                    Some(selection) => Some(solver.resolve_route(router, selection)),
+                    None => solver.select_external(router, destination, &selections),
+                };
+                return network.list_routers().map(resolve_route).collect();
             }
         }
         panic!("BGP does not settle");
@@ -201,10 +213,13 @@ fn generate_files(rng: &mut TestRng, form: OverlayForm) -> NetworkFiles {
                 (if rng.random_bool(0.1) { 120 } else { 100 }, ["", "", "", "0", "2"].choose(rng).unwrap());
             files.links += &format!("r{router},x{index},1,1,1,{preference},{med}\n");
         }
+        for prefix in ["10.0.0.0/16", "10.0.0.0/20"].into_iter().filter(|_| rng.random_bool(0.3)).collect_vec() {
+            files.destinations += &format!("{prefix},x{index},{asn},\n");
+        }
         for prefix in 0..PREFIX_COUNT {
             let (tail, med) =
                 (["", "", "", " 64512", " 64513"].choose(rng).unwrap(), ["", "", "1", "2"].choose(rng).unwrap());
-            if rng.random_bool(0.6) {
+            if rng.random_bool(if prefix % 2 == 0 { 0.6 } else { 0.3 }) {
                 files.destinations += &format!("10.0.{prefix}.0/24,x{index},{asn}{tail},{med}\n");
             }
         }
@@ -227,7 +242,7 @@ fn generate_files(rng: &mut TestRng, form: OverlayForm) -> NetworkFiles {
     files
 }
 
-/// The selection of an internal router.
+/// The selection of a router.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BgpRoute {
     pub exit: RouterId,
@@ -380,7 +395,25 @@ impl Solver<'_> {
         minimal.min_by_key(get_rank).cloned()
     }
 
-    fn resolve_route(&self, router: RouterId, Candidate { exit, entry, .. }: Candidate) -> BgpRoute {
+    /// Returns the route of `router` if it is external: its own, or else the shortest that it is sent.
+    fn select_external(
+        &self,
+        router: RouterId,
+        destination: DestinationId,
+        selections: &[Option<Candidate>],
+    ) -> Option<BgpRoute> {
+        let network = self.network;
+        (network.is_router_live(router) && !is_internal(network, router)).then_some(())?;
+        if network.get_originations(destination).iter().any(|origination| origination.router == router) {
+            return Some(BgpRoute { exit: router, arcs: Vec::new() });
+        }
+        let offers = network.get_incoming_arcs(router).iter().filter(|&&arc| network.is_arc_up(arc));
+        let offers =
+            offers.filter_map(|&arc| Some((selections[network.get_sender(arc).index()].as_ref()?.path.len(), arc)));
+        Some(BgpRoute { exit: router, arcs: vec![offers.min_by_key(|&(length, _)| length)?.1] })
+    }
+
+    fn resolve_route(&self, router: RouterId, &Candidate { exit, entry, .. }: &Candidate) -> BgpRoute {
         let network = self.network;
         let get_distance = |source: RouterId| self.distances[source.index()][exit.index()];
         let is_shortest = |arc: &ArcId| {

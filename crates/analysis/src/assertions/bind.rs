@@ -212,6 +212,7 @@ impl<'a> Binder<'a> {
         let ((is_router_checked, routers), judges_packets) =
             (self.select_routers(&assertion.routers, VersionRule::Either), assertion.judges_packets());
         let prefixes = assertion.prefixes.as_ref().map(|selector| selector.resolve_list(self.network));
+        let addresses = assertion.prefixes.as_ref().and_then(|own| own.split_addresses(self.network)).map(Arc::new);
         let Checks { tree, items, measures, unmeasured_indexes, .. } = &mut self.checks;
         let (fallback, fallback_warning) = assertion.resolve_fallback(self.network, tree);
         for test in tests {
@@ -232,7 +233,15 @@ impl<'a> Binder<'a> {
             let (is_router_checked, prefixes, fallback) =
                 (is_router_checked.clone(), prefixes.clone(), fallback.clone());
             let judges_packets = judges_packets || matches!(test, Test::UnreachableWithoutRoute);
-            items.push(Check { test, judges_packets, is_router_checked, routers: routers.clone(), prefixes, fallback });
+            items.push(Check {
+                test,
+                judges_packets,
+                is_router_checked,
+                routers: routers.clone(),
+                prefixes,
+                addresses: addresses.clone(),
+                fallback,
+            });
         }
         Binding {
             unmatched_items: assertion.list_unmatched_items(self.network, tree),

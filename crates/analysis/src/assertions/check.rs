@@ -60,6 +60,8 @@ pub(crate) struct Check {
     pub(super) routers: Arc<[RouterId]>,
     /// `None` for all prefixes.
     pub(super) prefixes: Option<PrefixList>,
+    /// If `prefixes` has the match of an address: all addresses, and the prefixes of the other items.
+    pub(crate) addresses: Option<Arc<(Vec<std::net::IpAddr>, PrefixList)>>,
     pub(crate) fallback: Fallback,
 }
 
@@ -191,7 +193,9 @@ impl Check {
                 !forest.ends_only_at(id, |end| forwarding.find_outcome(end) == crate::PacketOutcome::Discarded)
             }),
             Test::Origin(is_allowed) => self.filter_routers(candidates, |id| {
-                forest.list_endpoints(id).any(|endpoint| !is_allowed[endpoint.index()])
+                forest
+                    .list_endpoints(id)
+                    .any(|endpoint| !is_allowed[endpoint.index()] && !forwarding.is_dead_end(endpoint))
             }),
             Test::Prohibited => self.filter_routers(candidates, |id| forest.has_route(id)),
             Test::UnreachableWithoutRoute => {

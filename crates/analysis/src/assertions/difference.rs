@@ -136,7 +136,11 @@ impl Checks {
         match checks.map(|checks| &checks.items[index].test) {
             [Test::Origin(old), Test::Origin(new)] => [(OLD, old), (NEW, new)]
                 .iter()
-                .map(|&(side, is_allowed)| forests[side].list_endpoints(ids[side]).all(|id| is_allowed[id.index()]))
+                .map(|&(side, is_allowed)| {
+                    forests[side]
+                        .list_endpoints(ids[side])
+                        .all(|id| is_allowed[id.index()] || forwardings[side].is_dead_end(id))
+                })
                 .all_equal(),
             [Test::Avoid(old), Test::Avoid(new)] => old
                 .measure_path(&forwardings[OLD], &forests[OLD], ids[OLD])

@@ -155,7 +155,14 @@ impl<'a> LaneChecker<'a> {
                 }
                 Test::Origin(is_allowed) => {
                     let others = origins.iter().filter(|&&(router, _)| !is_allowed[router.index()]);
-                    routers.splice(.., others.map(|&(router, originated)| (router, lanes & originated)));
+                    let remove_dead_ends = |&(router, originated): &(RouterId, LaneMask)| {
+                        let ends = metaroute_engine::iterate_lanes(lanes & originated);
+                        (
+                            router,
+                            ends.filter(|&lane| !forwardings[lane].is_dead_end(router)).map(|lane| 1 << lane).sum(),
+                        )
+                    };
+                    routers.splice(.., others.map(remove_dead_ends));
                     paths.add_subtrees(&mut routers, None);
                     check.retain_lanes(&mut routers, lanes);
                 }

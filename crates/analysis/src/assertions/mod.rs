@@ -131,17 +131,6 @@ impl Assertion {
 }
 
 impl Assertions {
-    /// Returns whether the assertion on `line` can hold only because packets are dropped early.
-    pub(crate) fn is_satisfied_by_drops(&self, line: u32) -> bool {
-        use Rule::{Avoid, Maximum, MaximumIncrease, Origin, Unreachable, Utilization};
-        self.items.binary_search_by_key(&line, |assertion| assertion.line).is_ok_and(|index| {
-            matches!(
-                self.items[index].rule,
-                Unreachable | Origin(_) | Avoid(_) | Maximum { .. } | MaximumIncrease { .. } | Utilization(_)
-            )
-        })
-    }
-
     /// Parses one assertion on each line. `file_name` is for error messages.
     pub fn parse(file_name: &str, text: &str) -> Result<Self> {
         if text.len() > MAX_FILE_BYTES {

@@ -2,7 +2,7 @@
 
 use crate::assertions::CheckDifference;
 use crate::diff::{NEW, OLD, SimulationPair};
-use crate::forwarding::{Forwarding, Origin, PathForest, Zones};
+use crate::forwarding::{Forwarding, Origin, PathForest, Zones, list_dead_end_differences};
 use crate::groups::has_many_differences;
 use itertools::Itertools;
 use metaroute_engine::Selection;
@@ -47,6 +47,12 @@ pub(super) fn list_heads(
         routers.extend(changed.into_iter().filter(|&router| !has_longer_match(router)));
     }
     routers.extend(&difference.candidates);
+    if pair.has_same_ids {
+        routers.extend(list_dead_end_differences([old.dead_ends, new.dead_ends]));
+    } else {
+        routers.extend(old.dead_ends.iter().filter_map(|end| pair.match_router(OLD, end.router)));
+        routers.extend(new.dead_ends.iter().map(|end| end.router));
+    }
     if routers.len() > new.network.router_count() {
         return None;
     }

@@ -139,6 +139,24 @@ impl<'a> PrefixCorrespondence<'a> {
         let is_assigned = |&id: &DestinationId| {
             prefix.destinations[side].is_some() || self.networks[side].get_prefix(id).prefix_len() > 0
         };
-        self.find_match(side, prefix).filter(is_assigned).is_some_and(|id| self.checks[side].selects_packets(index, id))
+        self.find_match(side, prefix).filter(is_assigned).is_some_and(|id| {
+            self.checks[side].selects_packets(index, id) && (side == NEW || self.keeps_selection(index, prefix, id))
+        })
+    }
+
+    /// Returns false if the check at `index` selects `destination` of the base, the match of `prefix`, only for addresses that
+    /// are in another prefix of the two versions.
+    fn keeps_selection(&self, index: usize, prefix: &PrefixPair, destination: DestinationId) -> bool {
+        let old = self.checks[OLD];
+        let (Some(tree), Some((addresses, others))) = (&self.merged_tree, old.items[index].addresses.as_deref()) else {
+            return true;
+        };
+        let is_in_prefix = |&address: &std::net::IpAddr| {
+            tree.find_longest_match(address.into()).is_some_and(|index| tree.sorted_prefixes[index] == prefix.prefix)
+        };
+        addresses.iter().any(is_in_prefix)
+            || old
+                .list_represented_destinations(destination)
+                .any(|id| others.contains(&self.networks[OLD].get_prefix(id)))
     }
 }

@@ -23,6 +23,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 enum Cause {
     MissingPrefix(usize),
     MissingLink(usize),
+    MissingSession(usize),
     MissingOrigination(usize),
     NewRouter,
     Prohibited(usize, Span),
@@ -203,8 +204,18 @@ impl CauseFinder {
 
     /// Returns the weight on `side` of `path`, which the other side selects, or why `side` cannot have that path.
     fn evaluate_other_path(&self, side: usize, destination: DestinationId, path: &Path) -> Result<Weight, Cause> {
-        let (network, path) =
-            (self.get_network(side), self.match_path(1 - side, path).ok_or(Cause::MissingLink(side))?);
+        let (network, other_network) = (self.get_network(side), self.get_network(1 - side));
+        let lacks_session = |&arc: &ArcId| {
+            let ends = [arc, arc.reverse()].map(|arc| self.match_router(1 - side, other_network.get_receiver(arc)));
+            let [Some(receiver), Some(sender)] = ends else { return false };
+            other_network.is_session(arc)
+                && network.has_sessions_file()
+                && !network.find_arcs(receiver, sender).iter().any(|&own| network.is_session(own))
+        };
+        if path.arcs.iter().any(lacks_session) {
+            return Err(Cause::MissingSession(side));
+        }
+        let path = self.match_path(1 - side, path).ok_or(Cause::MissingLink(side))?;
         let origin = path.list_routers(network).next_back();
         if !list_origin_routers(network, destination).any(|router| Some(router) == origin) {
             return Err(Cause::MissingOrigination(side));
@@ -247,6 +258,8 @@ fn describe_cause(cause: Cause, [base, changed]: &[Arc<PathEvaluator>; 2]) -> St
         Cause::MissingPrefix(_) => "the prefix is new".into(),
         Cause::MissingLink(NEW) => "a link or router on the old path is removed".into(),
         Cause::MissingLink(_) => "a link or router on the new path is new".into(),
+        Cause::MissingSession(NEW) => "an iBGP session on the old path is removed".into(),
+        Cause::MissingSession(_) => "an iBGP session on the new path is new".into(),
         Cause::MissingOrigination(NEW) => "the origination of the old path is removed".into(),
         Cause::MissingOrigination(_) => "the origination of the new path is new".into(),
         Cause::NewRouter => "the router is new".into(),

@@ -83,11 +83,10 @@ impl<'a> SimulationPair<'a> {
         }
     }
 
-    /// Appends the routers of the changed network whose ties, discards or dead ends differ between `tables`. One may repeat.
+    /// Appends the routers of the changed network whose ties or discards differ between `tables`. One may repeat.
     pub(crate) fn append_rebalanced_routers(&self, tables: [&Table; 2], routers: &mut Vec<RouterId>) {
         self.append_discard_changes(tables, routers);
         if self.has_same_ids {
-            routers.extend(tables[OLD].list_dead_end_differences(tables[NEW]));
             return routers
                 .extend(tables[OLD].list_tie_differences(tables[NEW]).map(|arc| self.networks[NEW].get_receiver(arc)));
         }
@@ -97,7 +96,6 @@ impl<'a> SimulationPair<'a> {
                 .list_ties()
                 .filter(move |&arc| !is_shared(arc))
                 .map(move |arc| self.networks[side].get_receiver(arc))
-                .chain(tables[side].dead_ends().iter().map(|end| end.router))
         });
         routers.extend(old_routers.filter_map(|router| self.match_router(OLD, router)).chain(new_routers));
     }

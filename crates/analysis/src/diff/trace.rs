@@ -71,10 +71,7 @@ impl Routes<'_> {
         let routers = [self.pair.match_router(NEW, router), Some(router)];
         [OLD, NEW].map(|side| {
             let (network, table) = (self.pair.networks[side], self.tables[side]?);
-            let mut path = Path::trace(network, routers[side]?, |router| table.get_selection(router))?;
-            let endpoint = path.list_routers(network).next_back()?;
-            path.arcs.extend(table.follow_dead_end(endpoint));
-            Some(path)
+            Path::trace(network, routers[side]?, |router| table.get_selection(router))
         })
     }
 

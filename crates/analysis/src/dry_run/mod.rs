@@ -325,7 +325,7 @@ impl<'a> SliceRun<'a> {
         let DryRun { assertions, overrides, progress, .. } = *self.inputs;
         poll_cancellation();
         if let Some(output) = phase.and_then(|index| self.output.phases.get_mut(index as usize)) {
-            output.dead_ends = DeadEndCounts::new(changed);
+            output.dead_ends = DeadEndCounts::new(changed, progress);
         }
         // A base that is missing from a later phase has already caused a refusal.
         if base.is_none() && (!self.inputs.needs_paths() || self.inputs.base.is_some()) {

@@ -119,7 +119,6 @@ impl DryRunOutput {
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
         let Self { phases, states, rollouts, errors, unknown_names, refused_rollouts, mut warnings, .. } = self;
-        let partial_reason = phases.iter().find_map(|phase| phase.dead_ends.describe_unfollowed_packets());
         let phases = phases.into_iter().enumerate().map(|(index, phase)| {
             warnings.extend(phase.dead_ends.list_warnings(index));
             PhaseReport::from_totals(&phase.totals, phase.version, measure_union(phase.intervals), network)
@@ -190,13 +189,6 @@ impl DryRunOutput {
         report.warnings.extend(describe_base_losses(&base_losses));
         for (phase, error) in errors {
             comparisons.insert(phase, StateComparison { phase, error: Some(error), ..Default::default() });
-        }
-        if let Some(reason) = partial_reason {
-            for (_, result) in &mut results {
-                if result.holds && assertions.is_satisfied_by_drops(result.line) {
-                    (result.is_partial, result.warning) = (true, Some(reason.clone()));
-                }
-            }
         }
         let (undecided, assertions): (Vec<_>, _) =
             select_results(results).into_iter().partition(|result| result.holds && result.is_partial);

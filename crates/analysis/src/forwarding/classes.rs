@@ -1,7 +1,7 @@
 //! Packet classes: destinations whose packets have the same path and the same outcome from every router.
 
 use super::owners::Ownership;
-use super::{Forwarding, Owners, TableView};
+use super::{DeadEnd, Forwarding, Owners, TableView};
 use crate::derivation::derive_simulation;
 
 use foldhash::HashMap;
@@ -10,7 +10,7 @@ use metaroute_engine::{ClassId, Progress, Simulation, Table};
 use metaroute_network::{DestinationId, Network};
 
 use metaroute_selector::PrefixTree;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// An index into [`PacketClasses`].
 pub(crate) type PacketClassId = u32;
@@ -31,6 +31,8 @@ pub(crate) struct PacketClasses {
     ids: Vec<PacketClassId>,
     classes: Vec<PacketClass>,
     owners: Arc<Owners>,
+    /// By class if routes cross iBGP sessions, and otherwise empty.
+    dead_ends: Vec<OnceLock<Vec<DeadEnd>>>,
 }
 
 /// Returns the index of `destination` among the destinations of the first of `simulations` followed by those of the second.
@@ -93,7 +95,9 @@ impl PacketClasses {
                 classes.len() as PacketClassId - 1
             });
         }
-        Self { simulations, ids, classes, owners: owners.clone() }
+        let overlay = simulations[0].model().bindings().find_session_overlay();
+        let dead_ends = vec![OnceLock::new(); overlay.map_or(0, |_| classes.len())];
+        Self { simulations, ids, classes, owners: owners.clone(), dead_ends }
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -159,14 +163,16 @@ impl PacketClasses {
             TableView { origins, is_default_route, ..TableView::from_table(simulation.get_table(class)) }
         });
         let ownership = class.map(|id| self.classes[id as usize].ownership);
-        Forwarding {
-            model: self.simulations[0].model(),
-            network: self.network(),
-            tables: tables.collect(),
+        let mut forwarding = Forwarding {
             is_destination,
             owner: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.owner)),
             candidates: ownership.map_or(&[], |ownership| self.owners.get_origins(ownership.candidates)),
             is_assigned: ownership.is_some_and(|ownership| ownership.is_assigned),
+            ..Forwarding::from_tables(self.simulations[0].model(), tables)
+        };
+        if let Some(cell) = class.and_then(|id| self.dead_ends.get(id as usize)) {
+            forwarding.dead_ends = cell.get_or_init(|| forwarding.compute_dead_ends(std::iter::empty()));
         }
+        forwarding
     }
 }

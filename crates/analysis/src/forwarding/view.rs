@@ -1,7 +1,7 @@
 //! The forwarding of one prefix: each router's next hops, and the outcome at the end of a path.
 
-use super::Branches;
 use super::owners::Origin;
+use super::{Branches, DeadEnd};
 use crate::PacketOutcome;
 use crate::path::{Path, follow_selections, get_arc};
 use itertools::Itertools;
@@ -23,8 +23,6 @@ pub(crate) struct TableView<'a> {
     pub(crate) overrides: &'a [(RouterId, Selection)],
     /// The arcs that are a tie either here or in `table`, sorted by receiver.
     pub(crate) changed_ties: &'a [ArcId],
-    /// The routers that are a dead end either here or in `table`.
-    pub(crate) changed_dead_ends: &'a [RouterId],
     /// The routers that discard either here or in `table`, sorted.
     pub(crate) changed_discards: &'a [RouterId],
 }
@@ -32,15 +30,7 @@ pub(crate) struct TableView<'a> {
 impl<'a> TableView<'a> {
     /// Returns a view that has only routes, and no origins.
     pub(crate) fn from_table(table: &'a Table) -> Self {
-        Self {
-            table,
-            origins: &[],
-            is_default_route: false,
-            overrides: &[],
-            changed_ties: &[],
-            changed_dead_ends: &[],
-            changed_discards: &[],
-        }
+        Self { table, origins: &[], is_default_route: false, overrides: &[], changed_ties: &[], changed_discards: &[] }
     }
 
     #[inline]
@@ -112,13 +102,32 @@ pub(crate) struct Forwarding<'a> {
     pub(crate) candidates: &'a [Origin],
     /// Whether a destination of the inventory other than a default route contains the addresses.
     pub(crate) is_assigned: bool,
+    /// Sorted by router.
+    pub(crate) dead_ends: &'a [DeadEnd],
 }
 
-impl Forwarding<'_> {
+impl<'a> Forwarding<'a> {
+    /// Returns the forwarding by `tables`, longest first, with no owner and no dead ends.
+    pub(crate) fn from_tables(model: &'a Model, tables: impl IntoIterator<Item = TableView<'a>>) -> Self {
+        Self {
+            model,
+            network: model.network(),
+            tables: tables.into_iter().collect(),
+            is_destination: true,
+            owner: &[],
+            candidates: &[],
+            is_assigned: false,
+            dead_ends: &[],
+        }
+    }
+
     /// Returns the selection by which `router` forwards, and whether that is a route to the prefix itself. Packets end at a
-    /// router that discards them, as at an origination.
+    /// router that discards them and at a dead end, as at an origination.
     #[inline]
     pub(crate) fn find_match(&self, router: RouterId) -> (Selection, bool) {
+        if self.is_dead_end(router) {
+            return (Selection::Originated, self.get_route(router) != Selection::Prohibited);
+        }
         let mut has_route = self.is_destination;
         for view in &self.tables {
             match view.get_selection(router) {
@@ -151,11 +160,12 @@ impl Forwarding<'_> {
         self.tables.iter().any(|view| !view.changed_ties.is_empty() || view.table.has_ties_at(router))
     }
 
-    /// Returns at least the routers that discard the packets by a rule. One may repeat.
+    /// Returns at least the dead ends and the routers that discard the packets by a rule. One may repeat.
     pub(crate) fn list_discarding_routers(&self) -> impl Iterator<Item = RouterId> {
         self.tables
             .iter()
             .flat_map(|view| view.table.list_discarding_routers().chain(view.changed_discards.iter().copied()))
+            .chain(self.dead_ends.iter().map(|end| end.router))
     }
 
     /// Returns whether a `discard` or `aggregate` rule ends the packets at `router`.
@@ -211,52 +221,36 @@ impl Forwarding<'_> {
     /// Returns the path of the packets if `follows_packets`, and otherwise that of the route. Of several branches, it
     /// prefers one that does not deliver the packets.
     pub(crate) fn trace_path(&self, router: RouterId, follows_packets: bool) -> Option<Path> {
-        if follows_packets && self.is_multipath() {
-            return Branches::new(self, router)
-                .find_worst_path(|end| (!self.delivers_at(end)).into(), |value, _| value)
-                .1;
+        if !follows_packets {
+            return Path::trace(self.network, router, |router| self.get_route(router));
         }
-        let mut path = Path::trace(self.network, router, |router| match follows_packets {
-            true => self.find_match(router).0,
-            false => self.get_route(router),
-        })?;
-        let endpoint = path.arcs.last().map_or(router, |&arc| self.network.get_sender(arc));
-        path.arcs
-            .extend(self.find_intact_match(endpoint).into_iter().flat_map(|table| table.follow_dead_end(endpoint)));
+        self.find_match_index(router)?;
+        let mut path = match self.is_multipath() {
+            true => {
+                Branches::new(self, router).find_worst_path(|end| (!self.delivers_at(end)).into(), |value, _| value).1
+            }
+            false => Path::trace(self.network, router, |router| self.find_match(router).0),
+        }?;
+        path.arcs.extend(self.follow_loop(path.arcs.last().map_or(router, |&arc| self.network.get_sender(arc))));
         Some(path)
     }
 
     /// Returns the index of the table that matches at `endpoint`, where packets end, and the origination there.
     #[inline]
     pub(crate) fn find_origination(&self, endpoint: RouterId) -> Option<(usize, Origin)> {
-        let index = self.find_match_index(endpoint)?;
-        let view = &self.tables[index];
-        let is_dead_end = view.table.find_dead_end(endpoint).is_some() != view.changed_dead_ends.contains(&endpoint);
-        Some((index, view.find_origin(endpoint).filter(|_| !is_dead_end)?))
+        let index = self.find_match_index(endpoint).filter(|_| !self.is_dead_end(endpoint))?;
+        Some((index, self.tables[index].find_origin(endpoint)?))
     }
 
+    /// Returns the index of the longest table that has a route at `router`.
     #[inline]
-    fn find_match_index(&self, router: RouterId) -> Option<usize> {
+    pub(crate) fn find_match_index(&self, router: RouterId) -> Option<usize> {
         self.tables.iter().position(|view| view.get_selection(router) != Selection::Prohibited)
     }
 
-    /// Returns the table that matches at `endpoint`, unless a failure has changed that.
-    fn find_intact_match(&self, endpoint: RouterId) -> Option<&Table> {
-        Some(&self.tables[self.find_match_index(endpoint)?])
-            .filter(|view| view.overrides.is_empty())
-            .map(|view| view.table)
-    }
-
-    /// Returns whether the packets that reach `endpoint` loop from there, or go to a router without the route.
     #[inline]
-    pub(crate) fn is_dead_end(&self, endpoint: RouterId) -> bool {
-        self.tables.iter().any(|view| !view.table.dead_ends().is_empty())
-            && self.find_intact_match(endpoint).is_some_and(|table| table.find_dead_end(endpoint).is_some())
-    }
-
-    /// Returns whether the packets that reach `endpoint` return to it.
-    pub(crate) fn loops_at(&self, endpoint: RouterId) -> bool {
-        self.find_intact_match(endpoint).and_then(|table| table.find_dead_end(endpoint)).is_some_and(|end| end.is_loop)
+    pub(crate) fn is_dead_end(&self, router: RouterId) -> bool {
+        !self.dead_ends.is_empty() && self.find_dead_end(router).is_some()
     }
 
     /// Returns the outcome of the packets that end at `endpoint`.

@@ -3,7 +3,7 @@
 use super::failed_side::FailedSide;
 use super::groups::Group;
 use super::side::{BASE, CHANGE, Side};
-use crate::forwarding::{PacketClassId, PathForest, Zones};
+use crate::forwarding::{PacketClassId, PathForest, Zones, list_dead_end_differences};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
 use metaroute_network::RouterId;
@@ -36,10 +36,10 @@ impl IntactDifference {
                 ([CHANGE, BASE].map(|index| sides[index].get_forwarding(classes[index])), Vec::new());
             for (view, base_view) in forwardings[CHANGE].tables.iter().zip_eq(&forwardings[BASE].tables) {
                 view.table.for_each_differing_router(base_view.table, |router| heads.push(router));
-                heads.extend(view.table.list_dead_end_differences(base_view.table));
                 heads.extend(view.table.list_discard_differences(base_view.table));
                 heads.extend(view.table.list_tie_differences(base_view.table).map(|arc| network.get_receiver(arc)));
             }
+            heads.extend(list_dead_end_differences(forwardings.each_ref().map(|own| own.dead_ends)));
             let mut routers = Vec::new();
             let mut heads = heads.into_iter().sorted_unstable().dedup().collect_vec();
             Zones::add_branching_heads(&forwardings[CHANGE], &mut forest, &mut heads);
@@ -72,7 +72,9 @@ impl GroupDifference {
     /// Returns false only if the failure leaves the differing paths as they are, and makes no others differ.
     fn may_change(&self, sides: &[FailedSide]) -> bool {
         let [effects, base_effects] = [CHANGE, BASE].map(|index| sides[index].list_effects(self.classes[index]));
-        if effects.ne(base_effects) {
+        if effects.ne(base_effects)
+            || [CHANGE, BASE].iter().any(|&index| sides[index].has_dead_ends(self.classes[index]))
+        {
             return true;
         }
         let (side, class) = (&sides[CHANGE], self.classes[CHANGE]);

@@ -1,7 +1,7 @@
 //! The state of the change or its base under one failure at a time.
 
 use super::side::Side;
-use crate::forwarding::{Forwarding, PacketClassId};
+use crate::forwarding::{DeadEnd, Forwarding, PacketClassId, list_dead_end_differences};
 use itertools::Itertools;
 use metaroute_engine::{Failure, FailureSweeper, Selection};
 use metaroute_network::{ArcId, RouterId};
@@ -19,6 +19,8 @@ pub(super) struct FailedSide<'a> {
     effects: Vec<TableEffect>,
     /// The indexes at which `effects` is not empty.
     changed_tables: Vec<usize>,
+    /// Empty unless routes cross iBGP sessions: the dead ends of each class, or `None` if the failure does not affect it.
+    dead_ends: foldhash::HashMap<PacketClassId, Option<Vec<DeadEnd>>>,
 }
 
 /// What a failure changes in one table.
@@ -28,8 +30,6 @@ pub(super) struct TableEffect {
     selections: Vec<(RouterId, Selection)>,
     /// The arcs that become a tie, or cease to be one. Sorted by receiver.
     ties: Vec<ArcId>,
-    /// The same for dead ends. `selections` has them too.
-    dead_ends: Vec<RouterId>,
     /// The routers that start or cease to discard, sorted.
     discards: Vec<RouterId>,
 }
@@ -43,7 +43,6 @@ impl TableEffect {
     fn clear(&mut self) {
         self.selections.clear();
         self.ties.clear();
-        self.dead_ends.clear();
         self.discards.clear();
     }
 }
@@ -65,6 +64,9 @@ impl<'a> FailedSide<'a> {
         failures: Vec<&'a Failure>,
         watched: Option<&[RouterId]>,
     ) -> Self {
+        let overlay = intact.classes.simulations[0].model().bindings().find_session_overlay();
+        let mut dead_ends = foldhash::HashMap::default();
+        let classes = classes.inspect(|&class| dead_ends.extend(overlay.map(|_| (class, None))));
         let tables = classes.flat_map(|class| intact.classes.list_table_indexes(Some(class))).sorted_unstable().dedup();
         let class_ids = tables.map(|table_index| intact.locate_table(table_index)).into_group_map();
         let simulations = &intact.classes.simulations;
@@ -79,6 +81,7 @@ impl<'a> FailedSide<'a> {
             failure: &NO_FAILURE,
             effects: vec![TableEffect::default(); table_count],
             changed_tables: Vec::new(),
+            dead_ends,
         }
     }
 
@@ -94,9 +97,6 @@ impl<'a> FailedSide<'a> {
                 changed_tables.extend(effects[index].is_empty().then_some(index));
                 effects[index].selections.push((router, selection));
             });
-            sweeper.for_each_dead_end_change(failure_index, |router, class| {
-                effects[offset + class.index()].dead_ends.push(router)
-            });
             sweeper.for_each_tie_change(failure_index, |arc, class| {
                 let index = offset + class.index();
                 changed_tables.extend(effects[index].is_empty().then_some(index));
@@ -108,7 +108,24 @@ impl<'a> FailedSide<'a> {
                 effects[index].discards.push(router);
             });
         }
-        !changed_tables.is_empty()
+        let compute_dead_ends = |class| {
+            let forwarding = Forwarding { dead_ends: &[], ..self.get_forwarding(class) };
+            forwarding.compute_dead_ends(self.list_changed_matches(class))
+        };
+        let classes = self.dead_ends.keys();
+        self.dead_ends = classes.map(|&id| (id, self.affects_class(Some(id)).then(|| compute_dead_ends(id)))).collect();
+        self.has_effect()
+    }
+
+    /// Returns the dead ends of `class` with no failure and with this one, if they may differ.
+    fn find_dead_ends(&self, class: PacketClassId) -> Option<[&[DeadEnd]; 2]> {
+        let failed = self.dead_ends.get(&class)?.as_ref()?;
+        Some([self.intact.get_forwarding(class).dead_ends, failed])
+    }
+
+    /// Returns whether the failure affects `class`, and that has a dead end with or without it.
+    pub(super) fn has_dead_ends(&self, class: PacketClassId) -> bool {
+        self.find_dead_ends(class).is_some_and(|lists| lists.iter().any(|list| !list.is_empty()))
     }
 
     /// Forgets the effect of the failure on each table that none of `classes` uses. The forwarding of other classes is
@@ -143,6 +160,12 @@ impl<'a> FailedSide<'a> {
     /// Returns the routers, failed ones included, that may forward the packets of `class` otherwise. One may repeat.
     #[inline]
     pub(super) fn list_changed_routers(&self, class: PacketClassId) -> impl Iterator<Item = RouterId> {
+        self.list_changed_matches(class)
+            .chain(self.find_dead_ends(class).into_iter().flat_map(list_dead_end_differences))
+    }
+
+    #[inline]
+    fn list_changed_matches(&self, class: PacketClassId) -> impl Iterator<Item = RouterId> {
         let routers = self.list_effects(class).flat_map(|effect| &effect.selections).map(|&(router, _)| router);
         let routers = routers.chain(self.list_effects(class).flat_map(|effect| &effect.discards).copied());
         routers.chain(self.list_changed_ties(class).map(|arc| self.intact.network().get_receiver(arc)))
@@ -177,9 +200,11 @@ impl<'a> FailedSide<'a> {
     pub(super) fn get_forwarding(&self, class: PacketClassId) -> Forwarding<'_> {
         let mut forwarding = self.intact.get_forwarding(class);
         for (view, index) in forwarding.tables.iter_mut().zip(self.intact.classes.list_table_indexes(Some(class))) {
-            let TableEffect { selections, ties, dead_ends, discards } = &self.effects[index as usize];
-            (view.overrides, view.changed_ties, view.changed_dead_ends) = (selections, ties, dead_ends);
-            view.changed_discards = discards;
+            let TableEffect { selections, ties, discards } = &self.effects[index as usize];
+            (view.overrides, view.changed_ties, view.changed_discards) = (selections, ties, discards);
+        }
+        if let Some(Some(dead_ends)) = self.dead_ends.get(&class) {
+            forwarding.dead_ends = dead_ends;
         }
         forwarding
     }

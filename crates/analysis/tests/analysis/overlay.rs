@@ -4,72 +4,83 @@ use crate::support::{create_dry_run, run_change, run_job};
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_analysis::*;
-use metaroute_network::Network;
+use metaroute_network::{Network, RouterId};
 use metaroute_testing::{OverlayCase, follow_bgp_routes, for_each_seed};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-const REACHABLE: &str = "reachable from asn=64500";
+const ASSERTIONS: &str = "reachable\norigin name=x0,r0,r1,r2\navoid name=r1";
 
 #[derive(Clone, Copy, PartialEq)]
-enum Outcome {
-    Delivered,
-    NoRoute,
-    Dropped,
-    Looping,
+struct Outcome {
+    /// By line of [`ASSERTIONS`].
+    violations: [bool; 3],
+    is_looping: bool,
+    /// Whether the packets leave a route to their destination for a covering one.
+    is_detour: bool,
 }
 
-/// Returns the outcome of the packets of each live internal router.
+/// Returns the outcome of the packets of each live router.
 fn list_outcomes(case: &OverlayCase, network: &Network) -> BTreeMap<(IpNet, String), Outcome> {
     let mut outcomes = BTreeMap::new();
     for destination in network.list_destinations() {
-        let routes = case.solve_bgp(network, destination);
-        for router in network
-            .list_routers()
-            .filter(|&id| network.is_router_live(id) && network.get_router_name(id).starts_with('r'))
-        {
-            let path = follow_bgp_routes(network, &routes, router);
-            let endpoint = path[path.len() - 1];
-            let outcome = match &routes[endpoint.index()] {
-                _ if !path.iter().all_unique() => Outcome::Looping,
-                None if endpoint == router => Outcome::NoRoute,
-                None if network.get_router_name(endpoint).starts_with('r') => Outcome::Dropped,
-                _ => Outcome::Delivered,
-            };
-            outcomes.insert((network.get_prefix(destination), network.get_router_name(router).to_owned()), outcome);
+        let (routes, matches) = (case.solve_bgp(network, destination), case.solve_forwarding(network, destination));
+        let has_name = |router, names: &[&str]| names.contains(&network.get_router_name(router));
+        for router in network.list_routers().filter(|&id| network.is_router_live(id)) {
+            let mut path = follow_bgp_routes(network, &matches, router);
+            let (endpoint, is_looping) = (path[path.len() - 1], !path.iter().all_unique());
+            let is_originated = !is_looping && matches[endpoint.index()].is_some();
+            let has_route = |router: &RouterId| routes[router.index()].is_some();
+            let is_detour =
+                path.iter().skip_while(|id| !has_route(id)).any(|id| !has_route(id) && matches[id.index()].is_some());
+            // A loop is followed up to its first router.
+            path.truncate(path.iter().position(|&other| other == endpoint).unwrap() + 1);
+            let violations = [
+                !(is_originated && has_route(&endpoint)),
+                is_originated && !has_name(endpoint, &["x0", "r0", "r1", "r2"]),
+                path.iter().skip(1).rev().skip(1).any(|&router| has_name(router, &["r1"])),
+            ];
+            let key = (network.get_prefix(destination), network.get_router_name(router).to_owned());
+            outcomes.insert(key, Outcome { violations, is_looping, is_detour });
         }
     }
     outcomes
 }
 
 #[test]
-fn verdict_counts_the_packets_that_a_change_drops_or_loops() {
-    let mut loop_count = 0;
-    for_each_seed(300, |seed| {
+fn verdict_counts_the_packets_that_a_change_drops_loops_or_sends_along_covering_routes() {
+    let (mut loop_count, mut detour_count) = (0, 0);
+    for_each_seed(400, |seed| {
         let mut case = OverlayCase::new(seed);
         let (old_policy, old_network) = (Arc::new(case.policy.sources.clone()), case.network.clone());
         let old_outcomes = list_outcomes(&case, &old_network);
         (0..12).for_each(|_| case.apply_random_change());
         let network = case.network.without_events();
         let outcomes = list_outcomes(&case, &network);
-        let job = create_dry_run(&Arc::new(case.policy.sources.clone()), Some(&old_policy), "", REACHABLE);
+        let job = create_dry_run(&Arc::new(case.policy.sources.clone()), Some(&old_policy), "", ASSERTIONS);
         let report = run_change([&old_network, &network], &job, 1 + seed as u32 % 3);
 
-        let violations = outcomes.iter().filter(|&(_, &outcome)| outcome != Outcome::Delivered);
-        assert_eq!(report.assertions[0].violation_count, violations.clone().count() as u64);
-        let is_new_loop = |&(key, &outcome): &(_, &Outcome)| {
-            outcome == Outcome::Looping && old_outcomes.get(key) == Some(&Outcome::Delivered)
+        for (index, result) in report.assertions.iter().enumerate() {
+            let expected_count = outcomes.values().filter(|outcome| outcome.violations[index]).count();
+            assert_eq!(result.violation_count, expected_count as u64, "{}", result.text);
+        }
+        assert_eq!(report.assertions.len(), 3);
+        let is_new_loop = |&(key, outcome): &(_, &Outcome)| {
+            outcome.is_looping && old_outcomes.get(key).is_some_and(|old| !old.violations[0])
         };
-        let expected_count = violations.filter(is_new_loop).count() as u64;
-        // The finding also counts the external routers that send into a loop.
-        let finding = report.findings.iter().find(|finding| finding.kind == FindingKind::Loop);
-        assert!(finding.map_or(0, |finding| finding.count) >= expected_count);
-        let has_loop = outcomes.values().contains(&Outcome::Looping);
-        assert!(finding.is_none() || has_loop);
+        let expected_count = outcomes.iter().filter(is_new_loop).count() as u64;
+        let count_findings = |kind| {
+            report.findings.iter().filter(|finding| finding.kind == kind).map(|finding| finding.count).sum::<u64>()
+        };
+        // A router that has also lost its route counts as a loss.
+        let found_count = count_findings(FindingKind::Loop);
+        assert!((found_count..=found_count + count_findings(FindingKind::Loss)).contains(&expected_count));
+        let has_loop = outcomes.values().any(|outcome| outcome.is_looping);
         assert_eq!(report.warnings.iter().any(|warning| warning.contains("forwarding loop")), has_loop);
-        loop_count += expected_count;
+        loop_count += found_count;
+        detour_count += outcomes.values().filter(|outcome| outcome.is_detour).count();
     });
-    assert!(loop_count > 10, "{loop_count}");
+    assert!(loop_count > 10 && detour_count > 100, "{loop_count} {detour_count}");
 }
 
 #[test]
@@ -79,21 +90,18 @@ fn sweep_counts_the_packets_that_the_loss_of_each_router_stops() {
         let case = OverlayCase::new(seed);
         let (network, intact) = (&case.network, list_outcomes(&case, &case.network));
         let query = SweepQuery { kinds: vec![FailureKind::Router], ..SweepQuery::default() };
-        let task = Task::Sweep { query, base: None, assertions: Assertions::parse("intent.txt", REACHABLE).unwrap() };
+        let task = Task::Sweep { query, base: None, assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap() };
         let job = Job { policy: Arc::new(case.policy.sources.clone()), task };
         let JobReport::Sweep(report) = run_job(network, &job, 2).unwrap() else { panic!("the job is a sweep") };
-        for router in network.list_routers() {
+        for (router, index) in network.list_routers().cartesian_product(0..3) {
             let outcomes = list_outcomes(&case, &network.with_failures(&[], &[router]));
-            let stopped = outcomes
-                .iter()
-                .filter(|&(key, &outcome)| outcome != Outcome::Delivered && intact[key] == Outcome::Delivered);
+            let stopped =
+                outcomes.iter().filter(|&(key, outcome)| outcome.violations[index] && !intact[key].violations[index]);
             let (name, expected_count) = (network.get_router_name(router), stopped.count() as u64);
-            let broken = report
-                .failures
-                .iter()
-                .filter(|failure| failure.name == name)
-                .flat_map(|failure| &failure.broken_assertions);
-            assert_eq!(broken.map(|result| result.violation_count).sum::<u64>(), expected_count, "{name}");
+            let failures = report.failures.iter().filter(|failure| failure.name == name);
+            let broken =
+                failures.flat_map(|failure| &failure.broken_assertions).filter(|own| own.line == 1 + index as u32);
+            assert_eq!(broken.map(|result| result.violation_count).sum::<u64>(), expected_count, "{name} {index}");
             stopped_count += expected_count;
         }
     });

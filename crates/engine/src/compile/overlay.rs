@@ -47,6 +47,14 @@ impl Change<'_> {
 }
 
 impl Layout {
+    /// Returns the exit of the route in `lane` of `routes`.
+    #[inline]
+    pub(crate) fn read_exit(&self, bound: &BoundOverlay, routes: &[Word], lane: usize) -> RouterId {
+        // It has no dictionary, because each router originates another exit.
+        let exit = &self.fields[bound.overlay.exit];
+        RouterId((((routes[exit.word].0[lane] & exit.bits().mask) >> exit.shift) - exit.best_code) as u32)
+    }
+
     /// Adds to `lanes` of `offer` the distance from `router` to their exits. Returns those whose exit it can reach.
     #[inline(never)]
     pub(crate) fn add_distances(
@@ -56,15 +64,14 @@ impl Layout {
         offer: &mut [Word],
         mut lanes: LaneMask,
     ) -> LaneMask {
-        // Neither has a dictionary: physical links add to the distance, and each router originates another exit.
-        let [exit, distance] = [bound.overlay.exit, bound.overlay.distance].map(|id| &self.fields[id]);
+        // It has no dictionary, because physical links add to it.
+        let distance = &self.fields[bound.overlay.distance];
         // Adjacent lanes often have the same exit.
-        let (exit_mask, mut last_bits, mut addend) = (exit.bits().mask, u64::MAX, None);
+        let (mut last_exit, mut addend) = (RouterId(u32::MAX), None);
         for lane in iterate_lanes(lanes) {
-            let bits = offer[exit.word].0[lane] & exit_mask;
-            if std::mem::replace(&mut last_bits, bits) != bits {
-                let tree = bound.igp.load_tree(RouterId(((bits >> exit.shift) - exit.best_code) as u32));
-                addend = tree.get_distance(router).map(|value| u64::from(value) << distance.shift);
+            let exit = self.read_exit(bound, offer, lane);
+            if std::mem::replace(&mut last_exit, exit) != exit {
+                addend = bound.igp.load_tree(exit).get_distance(router).map(|value| u64::from(value) << distance.shift);
             }
             match addend {
                 Some(addend) => offer[distance.word].0[lane] += addend,

@@ -16,7 +16,8 @@ impl Shard {
         let (model, graph, bundles) = (context.model(), &context.graph, &context.graph.format.bundles);
         let list_selections = |&router| destinations.iter().map(|&id| self.get_selection(router, id).into()).collect();
         let mut entries: Vec<Vec<FibEntry>> = routers.iter().map(list_selections).collect();
-        if model.multipath().is_none() && !model.may_discard() {
+        let overlay = model.bindings().find_session_overlay();
+        if model.multipath().is_none() && !model.may_discard() && overlay.is_none() {
             return entries;
         }
         let positions = destinations.iter().enumerate().filter_map(|(index, &destination)| {
@@ -37,7 +38,12 @@ impl Shard {
                 for &(index, lane) in &positions {
                     let ties = updates.iter().filter(|update| update.tied_lanes >> lane & 1 != 0);
                     let ties = ties.map(|update| bundles.get_arc(update.bit));
-                    entries[index] = FibEntry::new(model, entries[index].selection, ties, discards >> lane & 1 != 0);
+                    let get_exit = |arc| {
+                        let route = open.block.get_routes(model, graph.get_node(model.network().get_sender(arc)));
+                        model.layout.read_exit(overlay.expect("only an overlay has exits"), route, lane)
+                    };
+                    let is_discard = discards >> lane & 1 != 0;
+                    entries[index] = FibEntry::new(model, entries[index].selection, (ties, get_exit), is_discard);
                 }
             }
             pool.return_value(open);

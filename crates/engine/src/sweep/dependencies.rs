@@ -119,20 +119,29 @@ fn has_changed_path(model: &Model, [old, new]: [&Table; 2], router: RouterId) ->
 
 impl Effect {
     /// Makes the effect in `lane` the difference from the `intact` table to the `failed` one.
-    fn replace_lane(&mut self, lane: usize, [intact, failed]: [&Table; 2]) {
+    fn replace_lane(&mut self, lane: usize, tables: [&Table; 2]) {
+        self.changes.iter_mut().for_each(|change| change.lanes &= !(1 << lane));
+        self.ties.iter_mut().chain(&mut self.discards).for_each(|update| update.lanes &= !(1 << lane));
+        self.add_lane(lane, tables);
+        self.sort_entries();
+    }
+
+    /// As [`Self::replace_lane`] for a `lane` without an effect. The caller must then sort the entries.
+    pub(super) fn add_lane(&mut self, lane: usize, [intact, failed]: [&Table; 2]) {
         let lanes: LaneMask = 1 << lane;
-        self.changes.iter_mut().for_each(|change| change.lanes &= !lanes);
-        intact.for_each_difference(failed, |router, _, _| {
+        intact.for_each_differing_router(failed, |router| {
             self.changes.push(SlotChange { router, slot: failed.find_slot(router), lanes });
         });
-        self.changes.sort_by_key(|change| change.router);
         for (updates, old, new) in
             [(&mut self.ties, &intact.ties, &failed.ties), (&mut self.discards, &intact.discards, &failed.discards)]
         {
-            updates.iter_mut().for_each(|update| update.lanes &= !lanes);
             let create_update = |bit| TieUpdate { bit, lanes, tied_lanes: if new.contains(bit) { lanes } else { 0 } };
             updates.extend(old.list_differences(new).map(create_update));
-            updates.sort_by_key(|update| update.bit);
         }
+    }
+
+    pub(super) fn sort_entries(&mut self) {
+        self.changes.sort_by_key(|change| change.router);
+        [&mut self.ties, &mut self.discards].into_iter().for_each(|updates| updates.sort_by_key(|update| update.bit));
     }
 }

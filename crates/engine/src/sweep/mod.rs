@@ -43,8 +43,6 @@ struct Effect {
     changes: Vec<SlotChange>,
     /// Sorted by bit. The first entry for a lane counts.
     ties: Vec<TieUpdate>,
-    /// Each router that becomes a dead end or ceases to be one, with a lane. `changes` has it too.
-    dead_ends: Vec<(RouterId, usize)>,
     /// As `ties`, for the routers that discard. A bit is the id of a router.
     discards: Vec<TieUpdate>,
 }
@@ -105,16 +103,6 @@ impl<'a> FailureSweeper<'a> {
                 let selection = Selection::from_slot(self.simulation.model().network(), router, slot);
                 iterate_lanes(lanes).for_each(|lane| visit(router, block.class_ids[lane], selection));
             }
-        }
-    }
-
-    /// Visits each router that is a [`crate::DeadEnd`] either only under the failure or only without it.
-    pub fn for_each_dead_end_change(&self, failure_index: usize, mut visit: impl FnMut(RouterId, ClassId)) {
-        for block in &self.blocks {
-            block.effects[failure_index]
-                .dead_ends
-                .iter()
-                .for_each(|&(router, lane)| visit(router, block.class_ids[lane]));
         }
     }
 

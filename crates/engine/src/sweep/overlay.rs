@@ -1,9 +1,8 @@
 //! Failures under an overlay with sessions or `within`. A failure then changes IGP distances or eliminations too, so each
 //! gets a model of its own, and the ordinary repair.
 
-use super::{BlockEffects, Effect, Failure, SlotChange};
-use crate::ties::TieUpdate;
-use crate::{ClassId, LANE_COUNT, Progress, Simulation, Table};
+use super::{BlockEffects, Effect, Failure};
+use crate::{ClassId, LANE_COUNT, Progress, Simulation};
 use itertools::Itertools;
 use std::sync::Arc;
 
@@ -22,33 +21,12 @@ pub(super) fn run_failures(simulation: &Simulation, class_ids: &[ClassId], failu
         for (block, destinations) in blocks.iter_mut().zip(representatives.chunks(LANE_COUNT)) {
             let mut effect = Effect::default();
             for (lane, (&class, &destination)) in block.class_ids.iter().zip(destinations).enumerate() {
-                effect.add_lane(
-                    lane,
-                    simulation.get_table(class),
-                    failed.find_table(destination).expect("it is simulated"),
-                );
+                let failed_table = failed.find_table(destination).expect("it is simulated");
+                effect.add_lane(lane, [simulation.get_table(class), failed_table]);
             }
-            effect.changes.sort_by_key(|change| change.router);
-            effect.ties.sort_by_key(|update| update.bit);
+            effect.sort_entries();
             block.effects.push(effect);
         }
     }
     blocks
-}
-
-impl Effect {
-    fn add_lane(&mut self, lane: usize, intact: &Table, failed: &Table) {
-        let lanes = 1 << lane;
-        let is_toggled = |&router: &_| intact.find_dead_end(router).is_some() != failed.find_dead_end(router).is_some();
-        let mut routers = intact.list_dead_end_differences(failed).filter(is_toggled).collect_vec();
-        self.dead_ends.extend(routers.iter().map(|&router| (router, lane)));
-        intact.for_each_difference(failed, |router, _, _| routers.push(router));
-        let routers = routers.into_iter().sorted_unstable().dedup();
-        self.changes.extend(routers.map(|router| SlotChange { router, slot: failed.get_slot(router.index()), lanes }));
-        self.ties.extend(intact.ties.list_differences(&failed.ties).map(|bit| TieUpdate {
-            bit,
-            lanes,
-            tied_lanes: if failed.ties.contains(bit) { lanes } else { 0 },
-        }));
-    }
 }

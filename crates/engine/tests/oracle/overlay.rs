@@ -4,34 +4,32 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection, ShardId, Simulation, Table};
-use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection, ShardId, Simulation};
+use metaroute_network::DestinationId;
 use metaroute_testing::{Oracle, OverlayCase, follow_bgp_routes, for_each_seed, list_pairs};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::shard_driver::ShardDriver;
-use crate::{apply_model, converge_simulation, create_model, derive_model, trace_path};
+use crate::{apply_model, converge_simulation, create_model, derive_model};
 
-fn list_internal_routers(network: &Network) -> impl Iterator<Item = RouterId> {
-    network.list_routers().filter(|&router| network.get_router_name(router).starts_with('r'))
-}
-
-/// Returns the number of routers on a loop, and of those that forward to one without a route.
-fn assert_packet_paths(case: &OverlayCase, destination: DestinationId, table: &Table) -> [usize; 2] {
+/// Returns the number of routers whose packets loop, and of those whose packets reach a router without the route.
+fn assert_packet_paths(case: &OverlayCase, simulation: &Simulation, destination: DestinationId) -> [usize; 2] {
     let (network, routes) = (&case.network, case.solve_bgp(&case.network, destination));
-    for router in list_internal_routers(network) {
+    let (table, mut counts) = (simulation.find_table(destination).unwrap(), [0; 2]);
+    for router in network.list_routers() {
         let context = format!("{} {}", network.get_router_name(router), network.get_prefix(destination));
         assert_eq!(table.get_selection(router) != Selection::Prohibited, routes[router.index()].is_some(), "{context}");
-        let mut path = vec![router];
-        path.extend(trace_path(network, table, router).into_iter().map(|arc| network.get_sender(arc)));
-        path.extend(table.follow_dead_end(path[path.len() - 1]).map(|arc| network.get_sender(arc)));
-        assert_eq!(path, follow_bgp_routes(network, &routes, router), "{context}");
-        if let (Selection::Learned(arc), Some(route)) = (table.get_selection(router), &routes[router.index()]) {
-            assert_eq!([arc].into_iter().chain(table.list_ties_at(router)).collect_vec(), route.arcs, "{context}");
-        }
+        let Some(route) = &routes[router.index()] else { continue };
+        let selected = if let Selection::Learned(arc) = table.get_selection(router) { Some(arc) } else { None };
+        assert_eq!(selected.into_iter().chain(table.list_ties_at(router)).collect_vec(), route.arcs, "{context}");
+        assert_eq!(simulation.get_fib_entry(router, destination).list_arcs().next(), selected, "{context}");
+        let path = follow_bgp_routes(network, &routes, router);
+        let failures = [!path.iter().all_unique(), routes[path[path.len() - 1].index()].is_none()];
+        assert!(failures == [false; 2] || path.iter().any(|router| table.deflections().contains(router)), "{context}");
+        counts = [0, 1].map(|index| counts[index] + usize::from(failures[index]));
     }
-    [true, false].map(|is_loop| table.dead_ends().iter().filter(|end| end.is_loop == is_loop).count())
+    counts
 }
 
 fn assert_routes(case: &OverlayCase, simulation: &Simulation) {
@@ -50,8 +48,7 @@ fn routes_and_packets_follow_events_and_edits() {
         for _ in 0..8 {
             assert_routes(&case, &simulation);
             for destination in case.network.list_destinations() {
-                let [loops, drops] =
-                    assert_packet_paths(&case, destination, simulation.find_table(destination).unwrap());
+                let [loops, drops] = assert_packet_paths(&case, &simulation, destination);
                 (loop_count, drop_count) = (loop_count + loops, drop_count + drops);
             }
             case.apply_random_change();
@@ -115,10 +112,10 @@ fn sweep_has_the_tables_of_each_failed_network() {
         let classes = ClassId::list_first(simulation.classes().len()).rev().collect_vec();
         let sweeper = FailureSweeper::new(&simulation, &classes, &failures.iter().collect_vec());
         for (index, failure) in failures.iter().enumerate() {
-            let (mut changes, mut ties, mut dead_ends) = (HashMap::new(), HashSet::new(), HashSet::new());
+            let (mut changes, mut ties, mut discards) = (HashMap::new(), HashSet::new(), HashSet::new());
             sweeper.for_each_change(index, |router, class, selection| _ = changes.insert((router, class), selection));
             sweeper.for_each_tie_change(index, |arc, class| _ = ties.insert((arc, class)));
-            sweeper.for_each_dead_end_change(index, |router, class| _ = dead_ends.insert((router, class)));
+            sweeper.for_each_discard_change(index, |router, class| _ = discards.insert((router, class)));
             let failed = converge_simulation(&case.policy, &network.with_failures(&failure.links, &failure.routers));
             for (router, destination) in list_pairs(network) {
                 let (class, expected) =
@@ -126,8 +123,10 @@ fn sweep_has_the_tables_of_each_failed_network() {
                 let intact = simulation.get_table(class);
                 let selection = changes.get(&(router, class)).copied().unwrap_or(intact.get_selection(router));
                 assert_eq!(selection, expected.get_selection(router));
-                let is_dead_end = intact.find_dead_end(router).is_some() != dead_ends.contains(&(router, class));
-                assert_eq!(is_dead_end, expected.find_dead_end(router).is_some());
+                assert_eq!(
+                    intact.is_discarding(router) != discards.contains(&(router, class)),
+                    expected.is_discarding(router)
+                );
                 for &arc in network.get_incoming_arcs(router) {
                     assert_eq!(intact.is_tie(arc) != ties.contains(&(arc, class)), expected.is_tie(arc));
                 }

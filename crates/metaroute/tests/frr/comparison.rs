@@ -123,7 +123,7 @@ impl Expectation {
             let (table, installed) = (self.simulation.find_table(destination).unwrap(), &kernel[prefix.to_string()][0]);
             let arc = match table.get_selection(id) {
                 Selection::Learned(arc) if !is_external => arc,
-                _ => table.find_dead_end(id)?.arc,
+                _ => return None,
             };
             let has_interface = |hop: &Value| hop["interfaceName"] == get_interface(arc) && hop["fib"] == true;
             let is_installed = installed["nexthops"].as_array().is_some_and(|hops| hops.iter().any(has_interface));

@@ -20,6 +20,8 @@ pub(super) const ASSERTIONS: &str = "reachable from region=x,y and name!=n00
     only-change 10.0.0.0/29";
 pub(super) const AVOID_LINE: u32 = 4;
 const LAST_PACKET_LINE: u32 = 7;
+/// Stands for line 7 without its address.
+const LINE_WITHOUT_ADDRESS: u32 = u32::MAX;
 pub(super) const VALLEY_FREE_LINE: u32 = 9;
 pub(super) const ONLY_CHANGE_LINE: u32 = 10;
 
@@ -266,8 +268,17 @@ impl Walker {
                 list_matches(&self.network, IpAddr::from([10, 0, 0, 5])).first() == Some(&prefix)
                     || prefix.to_string() == "10.0.0.8/29"
             }
+            LINE_WITHOUT_ADDRESS => prefix.to_string() == "10.0.0.8/29",
             _ => true,
         }
+    }
+
+    /// Returns whether the base selects the packets of `prefix`. An address selects only its longest prefix in both versions.
+    fn is_selected_by_base(&self, line: u32, prefix: IpNet) -> bool {
+        let longest =
+            self.list_prefixes().into_iter().filter(|other| other.contains(&IpAddr::from([10, 0, 0, 5]))).max();
+        let line = if line == 7 && longest != Some(prefix) { LINE_WITHOUT_ADDRESS } else { line };
+        self.base.as_ref().is_some_and(|base| base.selects_match(line, prefix))
     }
 
     /// Returns whether the `to` of `line` selects the packets of `prefix`, which is a destination.
@@ -286,7 +297,7 @@ impl Walker {
             Some(&found) => line != 2 || found.prefix_len() > 0,
             None => [2, 3, 7].contains(&line),
         };
-        let is_checked = is_followed && self.list_versions().any(|version| version.selects_match(line, prefix));
+        let is_checked = is_followed && (self.selects_match(line, prefix) || self.is_selected_by_base(line, prefix));
         find_address(prefix, &self.list_prefixes())
             .filter(|_| is_checked || self.is_fallback(self, line, prefix) || self.was_fallback(line, prefix))
     }
@@ -341,7 +352,7 @@ impl Walker {
                 .first()
                 .copied()
                 .filter(|_| base.network.prefixes().contains(&prefix));
-            let was_checked = base.selects_match(line, prefix)
+            let was_checked = self.is_selected_by_base(line, prefix)
                 || self.is_fallback(base, line, prefix)
                 || (self.was_fallback(line, prefix)
                     && (base.network.prefixes().contains(&prefix) || !self.selects_match(line, prefix)))
