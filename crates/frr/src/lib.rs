@@ -12,6 +12,8 @@ mod route_map;
 mod router;
 mod rules;
 
+pub use regex::WELL_KNOWN_COMMUNITIES;
+
 use decision::Decision;
 use inventory::Inventory;
 use metaroute_network::{Bindings, Network, NetworkError};

@@ -3,22 +3,23 @@
 use itertools::Itertools;
 use metaroute_policy::CommunityRange;
 
-/// FRR prints these communities, whose first field is 65535, by name.
-const WELL_KNOWN_COMMUNITIES: [(u32, &str); 14] = [
-    (0, "graceful-shutdown"),
-    (1, "accept-own"),
-    (2, "route-filter-translated-v4"),
-    (3, "route-filter-v4"),
-    (4, "route-filter-translated-v6"),
-    (5, "route-filter-v6"),
-    (6, "llgr-stale"),
-    (7, "no-llgr"),
-    (8, "accept-own-nexthop"),
-    (666, "blackhole"),
-    (0xff01, "no-export"),
-    (0xff02, "no-advertise"),
-    (0xff03, "local-AS"),
-    (0xff04, "no-peer"),
+/// The fields of each community that FRR prints by name, and that name.
+pub const WELL_KNOWN_COMMUNITIES: [([u32; 2], &str); 15] = [
+    ([0, 0], "internet"),
+    ([65535, 0], "graceful-shutdown"),
+    ([65535, 1], "accept-own"),
+    ([65535, 2], "route-filter-translated-v4"),
+    ([65535, 3], "route-filter-v4"),
+    ([65535, 4], "route-filter-translated-v6"),
+    ([65535, 5], "route-filter-v6"),
+    ([65535, 6], "llgr-stale"),
+    ([65535, 7], "no-llgr"),
+    ([65535, 8], "accept-own-nexthop"),
+    ([65535, 666], "blackhole"),
+    ([65535, 0xff01], "no-export"),
+    ([65535, 0xff02], "no-advertise"),
+    ([65535, 0xff03], "local-AS"),
+    ([65535, 0xff04], "no-peer"),
 ];
 
 /// Returns an expression for the decimal numbers in `first..=last`.
@@ -46,9 +47,7 @@ pub(crate) fn render_communities(range: &CommunityRange) -> Vec<String> {
     let max = if range.fields().len() == 2 { u16::MAX.into() } else { u32::MAX };
     let render_field =
         |&bounds: &[u32; 2]| if bounds == [0, max] { "[0-9]+".into() } else { render_range(bounds.map(u64::from)) };
-    let names =
-        WELL_KNOWN_COMMUNITIES.iter().map(|&(value, name)| ([65535, value], name)).chain([([0, 0], "internet")]);
-    let names = names.filter(|(values, _)| {
+    let names = WELL_KNOWN_COMMUNITIES.into_iter().filter(|(values, _)| {
         range.fields().len() == 2
             && range.fields().iter().zip(values).all(|([first, last], value)| (first..=last).contains(&value))
     });

@@ -37,9 +37,12 @@ pub(crate) fn render_router(context: &Context, router: RouterId) -> Result<Strin
     let mut text = format!(
         "! Written by `metaroute export frr`.\ninterface lo\n ip address {loopback}/32\n ip ospf area 0\nexit\n"
     );
-    for (name, cost) in arcs.filter_map(|arc| inventory.interfaces.get(arc)) {
+    for (arc, (name, cost)) in arcs.filter_map(|&arc| Some((arc, inventory.interfaces.get(&arc)?))) {
+        // `import` finds the other end of a link without addresses by this description.
+        let other_end =
+            [network.get_router_name(network.get_sender(arc)), &inventory.interfaces[&arc.reverse()].0].join(" ");
         text += &format!(
-            "interface {name}\n ip ospf area 0\n ip ospf network point-to-point\n ip ospf cost {cost}\nexit\n"
+            "interface {name}\n description {other_end}\n ip ospf area 0\n ip ospf network point-to-point\n ip ospf cost {cost}\nexit\n"
         );
     }
     text += &format!("router ospf\n ospf router-id {loopback}\nexit\n{}", writer.lists.render());

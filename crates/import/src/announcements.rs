@@ -72,7 +72,13 @@ pub fn import_announcements(
     }
     let regions = network.list_routers().map(|router| network.get_router_attribute(router, "region"));
     let files = NetworkFiles { destinations: format_destinations(&network, &neighbors, &rows), ..files };
-    Ok(ImportedNetwork { format: Format::Announcements, files, region_count: regions.unique().count(), assumptions })
+    Ok(ImportedNetwork {
+        format: Format::Announcements,
+        files,
+        policy_files: Vec::new(),
+        region_count: regions.unique().count(),
+        assumptions,
+    })
 }
 
 fn parse_announcements(path: &Path, text: &str, network: &Network) -> Result<Announcements, ImportError> {

@@ -11,6 +11,7 @@ mod destinations;
 mod directions;
 mod error;
 mod formats;
+mod frr;
 mod graph;
 mod input;
 mod links;
@@ -23,6 +24,7 @@ pub use announcements::import_announcements;
 pub use assumptions::{AssumptionSummary, Assumptions};
 pub use error::ImportError;
 pub use formats::Format;
+pub use frr::import_configurations;
 
 use input::Input;
 use itertools::{Itertools, izip};
@@ -52,6 +54,8 @@ pub struct ImportOptions<'a> {
 pub struct ImportedNetwork {
     pub format: Format,
     pub files: NetworkFiles,
+    /// The name and the text of each file of the policy, if the input has one.
+    pub policy_files: Vec<(String, String)>,
     pub region_count: usize,
     pub assumptions: Assumptions,
 }
@@ -92,7 +96,13 @@ pub fn import_network(options: ImportOptions) -> Result<ImportedNetwork, ImportE
         demands,
         sessions: None,
     };
-    Ok(ImportedNetwork { format, files, region_count: regions.iter().unique().count(), assumptions })
+    Ok(ImportedNetwork {
+        format,
+        files,
+        policy_files: Vec::new(),
+        region_count: regions.iter().unique().count(),
+        assumptions,
+    })
 }
 
 fn format_routers(graph: &graph::Graph, names: &[String], regions: &[String], assumptions: &mut Assumptions) -> String {

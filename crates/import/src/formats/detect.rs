@@ -38,6 +38,8 @@ pub enum Format {
     Caida,
     /// Not a topology, and never detected: routes for an existing network.
     Announcements,
+    /// Never detected: a directory of configurations.
+    Frr,
 }
 
 impl fmt::Display for Format {
@@ -55,6 +57,7 @@ impl fmt::Display for Format {
             Self::RocketfuelWeights => "Rocketfuel weights",
             Self::Caida => "CAIDA AS relationships",
             Self::Announcements => "announcements",
+            Self::Frr => "FRR configurations",
         })
     }
 }

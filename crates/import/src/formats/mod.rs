@@ -56,7 +56,7 @@ pub(crate) fn read_topology(
         (Format::RocketfuelLatencies, _) => rocketfuel::parse_latencies(&text),
         (Format::RocketfuelWeights, _) => rocketfuel::parse_weights(&text, assumptions),
         (Format::Caida, _) => caida::parse_relationships(&text),
-        (Format::Announcements, _) => unreachable!("no file is detected as announcements"),
+        (Format::Announcements | Format::Frr, _) => unreachable!("no file is detected as {format}"),
     };
     let graph = graph.map_err(|error| error.locate(input.path))?;
     if graph.nodes.is_empty() { Err(create_error("the topology has no nodes")) } else { Ok((format, graph)) }

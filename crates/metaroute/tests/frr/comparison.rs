@@ -1,7 +1,7 @@
 //! Compares the tables of real FRR routers with the simulation.
 
 use crate::common::{run_command, write_file};
-use crate::lab::{Router, add_addresses, get_address, get_interface, get_loopback, start_routers};
+use crate::lab::{Router, add_addresses, find_address, get_interface, get_loopback, start_routers};
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation};
 use metaroute_network::{ArcContext, ArcId, DestinationId, Network, NetworkFiles, RouterId};
@@ -38,21 +38,46 @@ pub(crate) fn export_policy(policy: &Path, files: &NetworkFiles) -> (TempDir, cr
     (directory, output)
 }
 
+pub(crate) fn compile_policy(path: &Path) -> Arc<Policy> {
+    Arc::new(compile(&Sources::load(path).unwrap()).unwrap())
+}
+
 impl Comparison {
     pub(crate) fn start(policy: &Path, files: &NetworkFiles) -> Self {
         let (directory, output) = export_policy(policy, files);
         output.assert_status(0);
-        let network = files.parse().unwrap();
-        let routers = start_routers(&network, &directory.path().join("frr")).into_iter().map(Some).collect();
-        Self { network, policy: Arc::new(compile(&Sources::load(policy).unwrap()).unwrap()), routers }
+        Self::start_configured(policy, add_addresses(files).parse().unwrap(), &directory.path().join("frr"))
+    }
+
+    /// Runs the configurations in `directory`, which must have the meaning of `policy`.
+    pub(crate) fn start_configured(policy: &Path, network: Network, directory: &Path) -> Self {
+        let routers = start_routers(&network, directory).into_iter().map(Some).collect();
+        Self { network, policy: compile_policy(policy), routers }
+    }
+
+    /// Saves the output of `command` at each internal router, as `NAME.EXTENSION` in a new directory.
+    pub(crate) fn save_outputs(&self, command: &str, extension: &str) -> TempDir {
+        let (directory, bindings) = (TempDir::new().unwrap(), self.network.bind(&self.policy.program).unwrap());
+        for id in self.network.list_routers().filter(|&id| !bindings.overlay().unwrap().is_external(id)) {
+            let text = self.get_router(id).run_tool(&["vtysh", "-c", command], "");
+            write_file(&directory, &format!("{}.{extension}", self.network.get_router_name(id)), text);
+        }
+        directory
+    }
+
+    pub(crate) fn get_router(&self, id: RouterId) -> &Router {
+        self.routers[id.index()].as_ref().unwrap()
+    }
+
+    pub(crate) fn create_expectation(&self) -> Expectation {
+        Expectation::new(self.policy.clone(), &self.network)
     }
 
     /// Takes down every link between the routers of `arc`.
     pub(crate) fn fail_link(&mut self, arc: ArcId) {
         let ends @ [receiver, sender] = [self.network.get_receiver(arc), self.network.get_sender(arc)];
         for &arc in self.network.find_physical_arcs(receiver, sender) {
-            let router = self.routers[receiver.index()].as_ref().unwrap();
-            router.run_tool(&["ip", "link", "set", &get_interface(arc), "down"], "");
+            self.get_router(receiver).run_tool(&["ip", "link", "set", &get_interface(&self.network, arc), "down"], "");
         }
         let [router, neighbor] = ends.map(|router| self.network.get_router_name(router));
         self.network.apply(&format!("link-down {router} {neighbor}").parse().unwrap()).unwrap();
@@ -73,10 +98,7 @@ impl Comparison {
 
     /// Waits until each router has the simulated routes, and forwards by them.
     pub(crate) fn assert_agreement(&self) {
-        let model = Arc::new(Model::new(self.policy.clone(), self.network.clone()).unwrap());
-        let simulation =
-            Simulation::converge(model, &self.network.list_destinations().collect_vec(), &Progress::default());
-        let expectation = Expectation { oracle: Oracle::solve(&self.policy.program, &self.network), simulation };
+        let expectation = self.create_expectation();
         let (deadline, mut agreement_count) = (Instant::now() + TIMEOUT, 0);
         while agreement_count < 2 {
             std::thread::sleep(Duration::from_secs(1));
@@ -89,46 +111,83 @@ impl Comparison {
     }
 }
 
-struct Expectation {
+pub(crate) struct Expectation {
     oracle: Oracle,
     simulation: Simulation,
 }
 
 impl Expectation {
+    pub(crate) fn new(policy: Arc<Policy>, network: &Network) -> Self {
+        let (oracle, model) = (Oracle::solve(&policy.program, network), Model::new(policy, network.clone()).unwrap());
+        Self {
+            oracle,
+            simulation: Simulation::converge(
+                model.into(),
+                &network.list_destinations().collect_vec(),
+                &Progress::default(),
+            ),
+        }
+    }
+
+    /// Returns a line for the route of each internal router, and for each route that it sends on a session.
+    pub(crate) fn describe_routes(&self) -> BTreeSet<String> {
+        let (network, overlay) =
+            (self.simulation.model().network(), self.simulation.model().bindings().overlay().unwrap());
+        let describe_router = |(router, destination)| {
+            let (name, routes) = match overlay.is_external(router) {
+                true => ("sent", self.list_sent(router, destination, |arc| arc).swap_remove(0)),
+                false => (network.get_router_name(router), self.describe_selected(router, destination).swap_remove(0)),
+            };
+            routes.into_iter().map(move |route| format!("{name} {} {route}", network.get_prefix(destination)))
+        };
+        network.list_routers().cartesian_product(network.list_destinations()).flat_map(describe_router).collect()
+    }
+
     fn find_difference(&self, id: RouterId, router: &Router) -> Option<String> {
         let (model, network) = (self.simulation.model(), self.simulation.model().network());
         let is_external = model.bindings().overlay().unwrap().is_external(id);
         let commands = network
             .prefixes()
             .iter()
-            .flat_map(|prefix| ["-c".to_owned(), format!("show bgp ipv4 unicast {prefix} json")])
+            .flat_map(|prefix| {
+                [
+                    "-c".to_owned(),
+                    format!("show bgp ipv{} unicast {prefix} json", if prefix.addr().is_ipv6() { 6 } else { 4 }),
+                ]
+            })
             .collect_vec();
         let text = router.run_tool(&["vtysh"].into_iter().chain(commands.iter().map(String::as_str)).collect_vec(), "");
-        let (entries, kernel) =
-            (serde_json::Deserializer::from_str(&text).into_iter::<Value>(), router.read_json("show ip route bgp"));
+        let entries = serde_json::Deserializer::from_str(&text).into_iter::<Value>();
+        let kernel = ["show ip route bgp", "show ipv6 route bgp"].map(|command| router.read_json(command));
         network.list_destinations().zip_eq(entries).find_map(|(destination, entry)| {
             let (entry, prefix) = (entry.unwrap(), network.get_prefix(destination));
             let paths = entry["paths"].as_array().into_iter().flatten();
             let is_compared =
-                |path: &&Value| if is_external { path["local"] != true } else { path["bestpath"]["overall"] == true };
+                |path: &&Value| if is_external { path["sourced"] != true } else { path["bestpath"]["overall"] == true };
             let actual: BTreeSet<_> =
                 paths.filter(is_compared).map(|path| self.describe_actual(path, is_external)).collect();
-            let expected =
-                if is_external { self.list_sent(id, destination) } else { self.describe_selected(id, destination) };
+            let expected = if is_external {
+                self.list_sent(id, destination, ArcId::reverse)
+            } else {
+                self.describe_selected(id, destination)
+            };
             let name = network.get_router_name(id);
             if !expected.contains(&actual) {
                 return Some(format!("{name} has {actual:?} for {prefix}, expected one of {expected:?}\n{entry}"));
             }
             // OSPF also uses the other next hops at equal distance.
-            let (table, installed) = (self.simulation.find_table(destination).unwrap(), &kernel[prefix.to_string()][0]);
+            let (table, installed) = (
+                self.simulation.find_table(destination).unwrap(),
+                &kernel[usize::from(prefix.addr().is_ipv6())][prefix.to_string()][0],
+            );
             let arc = match table.get_selection(id) {
                 Selection::Learned(arc) if !is_external => arc,
                 _ => return None,
             };
-            let has_interface = |hop: &Value| hop["interfaceName"] == get_interface(arc) && hop["fib"] == true;
+            let has_interface = |hop: &Value| hop["interfaceName"] == get_interface(network, arc) && hop["fib"] == true;
             let is_installed = installed["nexthops"].as_array().is_some_and(|hops| hops.iter().any(has_interface));
             (!is_installed)
-                .then(|| format!("{name} does not forward {prefix} over {}: {installed}", get_interface(arc)))
+                .then(|| format!("{name} does not forward {prefix} over {}: {installed}", get_interface(network, arc)))
         })
     }
 
@@ -139,8 +198,12 @@ impl Expectation {
 
     /// Returns the next hop, the path, the communities and, at an internal router, the preference.
     fn describe_actual(&self, path: &Value, is_external: bool) -> String {
-        let texts = ["community", "largeCommunity"]
-            .map(|key| path[key]["string"].as_str().unwrap_or_default().replace("blackhole", "65535:666"));
+        let texts = ["community", "largeCommunity"].map(|key| {
+            let names = [("blackhole", "65535:666"), ("no-export", "65535:65281"), ("graceful-shutdown", "65535:0")];
+            names.iter().fold(path[key]["string"].as_str().unwrap_or_default().to_owned(), |text, (name, value)| {
+                text.replace(name, value)
+            })
+        });
         let asns = path["aspath"]["string"].as_str().unwrap().replace("Local", "");
         let preference = if is_external { 0 } else { path["locPrf"].as_u64().unwrap_or(100) };
         let communities = texts.iter().flat_map(|text| text.split_whitespace()).sorted().join(" ");
@@ -200,21 +263,37 @@ impl Expectation {
     /// Returns each set of best paths that the internal `router` may have.
     fn describe_selected(&self, router: RouterId, destination: DestinationId) -> Vec<BTreeSet<String>> {
         let Some(route) = self.oracle.get_route(router, destination) else { return vec![BTreeSet::new()] };
-        let next_hop = match self.get_exit(&route.weight) {
-            exit if exit != router => get_loopback(exit),
-            _ => route.arc.map_or("0.0.0.0".to_owned(), |arc| get_address(arc.reverse())),
+        let network = self.simulation.model().network();
+        let is_ipv6 = network.get_prefix(destination).addr().is_ipv6();
+        let next_hop = match (self.get_exit(&route.weight), route.arc) {
+            (exit, _) if exit != router => get_loopback(network, exit, is_ipv6),
+            (_, Some(arc)) => find_address(network, arc.reverse(), is_ipv6).unwrap(),
+            (_, None) => {
+                if is_ipv6 {
+                    "::"
+                } else {
+                    "0.0.0.0"
+                }
+            }
         };
         let weights = self.list_selectable_weights(router, destination);
-        weights.iter().map(|weight| [self.describe_weight(&next_hop, weight, 100)].into()).collect()
+        weights.iter().map(|weight| [self.describe_weight(next_hop, weight, 100)].into()).collect()
     }
 
-    /// Returns each set of paths that the external `router` may hear on its sessions.
-    fn list_sent(&self, router: RouterId, destination: DestinationId) -> Vec<BTreeSet<String>> {
+    /// Returns each set of paths that the external `router` may hear on its sessions. Each has the address of the receiver of
+    /// the arc that `select_end` returns for its session.
+    fn list_sent(
+        &self,
+        router: RouterId,
+        destination: DestinationId,
+        select_end: fn(ArcId) -> ArcId,
+    ) -> Vec<BTreeSet<String>> {
         let network = self.simulation.model().network();
         let list_offers = |&arc: &ArcId| {
             let describe_offer = |weight| {
                 let sent = self.extend_weight(&weight, arc, destination)?;
-                Some(self.describe_weight(&get_address(arc.reverse()), &sent, 0))
+                let address = find_address(network, select_end(arc), network.get_prefix(destination).addr().is_ipv6());
+                Some(self.describe_weight(address.unwrap(), &sent, 0))
             };
             let weights = self.list_selectable_weights(network.get_sender(arc), destination);
             weights.into_iter().map(describe_offer).unique().pad_using(1, |_| None).collect_vec()

@@ -1,16 +1,19 @@
-//! `export frr` and `overlay`, checked against real FRR routers with ordinary neighbors.
+//! `export frr`, `import` and `overlay`, checked against real FRR routers with ordinary neighbors.
 
 #[path = "../common/mod.rs"]
 mod common;
 mod comparison;
+mod import;
 mod lab;
 
 use common::{get_repository_path, run_command, write_file};
 use comparison::{Comparison, export_policy};
+use import::assert_saved_configurations_agree;
 use lab::can_run_frr;
 use metaroute_network::NetworkFiles;
 use metaroute_testing::{OverlayCase, create_rng, for_each_seed, generate_external_network, generate_external_policy};
 use rand::seq::IteratorRandom;
+use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 
 #[test]
@@ -20,7 +23,9 @@ fn frr_agrees_on_the_carrier_example() {
     for (policy, sessions) in
         [("reflectors.mr", files.sessions.clone()), ("full-mesh.mr", None)].into_iter().filter(|_| can_run_frr())
     {
-        Comparison::start(&example.join(policy), &NetworkFiles { sessions, ..files.clone() }).assert_agreement();
+        let comparison = Comparison::start(&example.join(policy), &NetworkFiles { sessions, ..files.clone() });
+        comparison.assert_agreement();
+        assert_saved_configurations_agree(&comparison);
     }
 }
 
@@ -28,11 +33,7 @@ fn frr_agrees_on_the_carrier_example() {
 fn frr_agrees_on_random_overlays_before_and_after_failures() {
     for_each_seed(if can_run_frr() { 4 } else { 0 }, |seed| {
         let (mut case, directory) = (OverlayCase::new(seed), TempDir::new().unwrap());
-        let mut source = case.policy.sources.get_file_text(case.policy.body_span).to_string();
-        if source.contains("fewest_reflections") {
-            source = source.replace("absent then keep", "absent then set 1");
-        }
-        let mut comparison = Comparison::start(&write_file(&directory, "policy.mr", source), &case.files);
+        let mut comparison = Comparison::start(&write_overlay_policy(&case, directory.path()), &case.files);
         comparison.assert_agreement();
         let network = comparison.network.clone();
         comparison.fail_link(network.list_physical_links().choose(&mut case.rng).unwrap().forward_arc());
@@ -47,22 +48,37 @@ fn frr_agrees_on_random_overlays_before_and_after_failures() {
     });
 }
 
+/// Writes a policy with random `receive` and `send` rules to `directory`. Returns its path, and a network for it.
+fn create_route_map_case(seed: u64, directory: &Path) -> (PathBuf, NetworkFiles) {
+    let rng = &mut create_rng(seed);
+    let source = generate_external_policy(rng)
+        .replace(
+            "lex(preference, path, med, igp, communities)",
+            "overlay(lex(preference, path, med, communities), over = igp)",
+        )
+        .replace("route.med >", "route.path length ==")
+        .replace(
+            "insert 1:3",
+            "do { remove 1:2, insert 1:2:3, if route.communities has 1:2 then insert 9:9 else keep }",
+        );
+    eprintln!("{source}");
+    (write_file(directory, "policy.mr", source), generate_external_network(rng))
+}
+
+/// Writes the policy of `case` to `directory`, with the change that FRR needs, and returns its path.
+fn write_overlay_policy(case: &OverlayCase, directory: &Path) -> PathBuf {
+    let mut source = case.policy.sources.get_file_text(case.policy.body_span).to_string();
+    if source.contains("fewest_reflections") {
+        source = source.replace("absent then keep", "absent then set 1");
+    }
+    write_file(directory, "policy.mr", source)
+}
+
 #[test]
 fn frr_agrees_on_random_route_maps() {
     for_each_seed(if can_run_frr() { 5 } else { 0 }, |seed| {
-        let (rng, directory) = (&mut create_rng(seed), TempDir::new().unwrap());
-        let source = generate_external_policy(rng)
-            .replace(
-                "lex(preference, path, med, igp, communities)",
-                "overlay(lex(preference, path, med, communities), over = igp)",
-            )
-            .replace("route.med >", "route.path length ==")
-            .replace(
-                "insert 1:3",
-                "do { remove 1:2, insert 1:2:3, if route.communities has 1:2 then insert 9:9 else keep }",
-            );
-        eprintln!("{source}");
-        let (policy, mut files) = (write_file(&directory, "policy.mr", source), generate_external_network(rng));
+        let directory = TempDir::new().unwrap();
+        let (policy, mut files) = create_route_map_case(seed, directory.path());
         // Whether FRR closes a session near its limit depends on the order of updates, and a closed one stays closed.
         files.links = files.links.replace("max_prefixes", "unused");
         Comparison::start(&policy, &files).assert_agreement();

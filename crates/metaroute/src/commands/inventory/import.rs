@@ -4,15 +4,17 @@ use super::summary::NetworkSummary;
 use crate::output::{Output, start_progress};
 use crate::output_files::OutputDirectory;
 use itertools::Itertools;
-use metaroute_import::{AssumptionSummary, Format, ImportOptions, import_announcements, import_network};
+use metaroute_import::{
+    AssumptionSummary, Format, ImportOptions, import_announcements, import_configurations, import_network,
+};
 use std::path::PathBuf;
 
 const ASSUMPTIONS_FILE: &str = "assumptions.csv";
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// GraphML, GML, SNDlib, REPETITA, containerlab, NetBox cables, Rocketfuel or CAIDA; plain, gzip or bzip2. With
-    /// --announcements, a network directory
+    /// GraphML, GML, SNDlib, REPETITA, containerlab, NetBox cables, Rocketfuel or CAIDA; plain, gzip or bzip2. Or a
+    /// directory of FRR configurations. With --announcements, a network directory
     file: PathBuf,
     #[command(flatten)]
     output_directory: OutputDirectory,
@@ -34,6 +36,9 @@ pub(crate) struct Arguments {
     /// An MRT table dump or a CSV table of the routes that the external routers of the network announce
     #[arg(long, value_name = "FILE", conflicts_with_all = ["destinations", "demands", "demand_model", "devices"])]
     announcements: Option<PathBuf>,
+    /// With FRR configurations: the RPKI export that `match rpki` reads
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["announcements", "destinations", "demands", "demand_model", "devices"])]
+    vrps: Option<PathBuf>,
     /// Take the complete records of a truncated file
     #[arg(long)]
     allow_truncated: bool,
@@ -58,6 +63,15 @@ impl Arguments {
         let progress = start_progress("Importing", None);
         let imported = match &self.announcements {
             Some(path) => import_announcements(&self.file, path, self.allow_truncated)?,
+            None if self.vrps.is_some() || self.file.is_dir() => {
+                let has_topology_option =
+                    [&self.destinations, &self.demands, &self.devices].iter().any(|path| path.is_some());
+                anyhow::ensure!(
+                    !has_topology_option,
+                    "--destinations, --demands and --devices do not apply to a directory of FRR configurations"
+                );
+                import_configurations(&self.file, self.vrps.as_deref())?
+            }
             None => import_network(ImportOptions {
                 topology: &self.file,
                 destinations: self.destinations.as_deref(),
@@ -71,7 +85,8 @@ impl Arguments {
         let summary = NetworkSummary::new(&self.output_directory.path, &imported.files, imported.region_count)?;
         let assumptions_csv = imported.assumptions.format_csv();
         let files = imported.files.list_files().into_iter().chain([(ASSUMPTIONS_FILE, assumptions_csv.as_str())]);
-        self.output_directory.write_files(files)?;
+        self.output_directory
+            .write_files(files.chain(imported.policy_files.iter().map(|(name, text)| (&**name, &**text))))?;
         drop(progress);
         let report = Report { format: imported.format, summary, assumptions: imported.assumptions.list_summaries() };
         output.print_report(&report, || render_report(&report))
