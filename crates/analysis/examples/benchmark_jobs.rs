@@ -55,7 +55,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("dry run with diff, assertions", &proposed, create_dry_run(Some(&base), ASSERTIONS)),
         ("dry run, no change, assertions", &base, create_dry_run(Some(&base), ASSERTIONS)),
         ("explain", &base, Task::Explain(explain)),
-        ("link sweep", &base, Task::Sweep { base: None, query: sweep, assertions: Assertions::default() }),
+        (
+            "link sweep",
+            &base,
+            Task::Sweep { worst_pairs: None, base: None, query: sweep, assertions: Assertions::default() },
+        ),
         ("full diff", &proposed, Task::FullDiff { base: base.clone(), filter: DiffFilter::default() }),
     ] {
         let mut job = Job { policy: policy.clone(), task };

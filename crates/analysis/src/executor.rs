@@ -6,10 +6,11 @@ use crate::derivation::derive_simulation;
 use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
 use crate::explain::explain_route;
+use crate::failures::needs_search;
 use crate::job::TaskOutput;
 use crate::recheck::Rechecker;
 use crate::slice::{InventoryLayout, SliceLayout, list_base_destinations};
-use crate::sweep::{FailureScope, LoadCache, SweepOutput, split_sweep_slice, sweep_slice};
+use crate::sweep::{FailureScope, LoadCache, SweepOutput, search_slice, split_sweep_slice, sweep_slice};
 use crate::{
     Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, ModelCache, RecheckScope, Retention, Slice, SliceSet,
     SweepQuery, Task, compare_simulations,
@@ -19,7 +20,7 @@ use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{DestinationId, Network};
 use metaroute_policy::{Sources, ir::CompiledPolicy, poll_cancellation, time_stage};
-use metaroute_selector::list_destinations_within;
+use metaroute_selector::{RouterTable, list_destinations_within};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 
@@ -135,10 +136,15 @@ impl Executor {
             }
             &Task::Recheck(scope) => TaskOutput::Recheck(self.recheck_slices(&model, (slices, scope), progress)?),
             Task::Explain(query) => TaskOutput::Explain(explain_route(&model, query, progress)?),
-            Task::Sweep { query, base, assertions } => {
+            Task::Sweep { query, base, assertions, worst_pairs } => {
                 let slice = slices.iter().exactly_one().map_err(|_| {
                     AnalysisError::Internal(format!("a task of a sweep has several slices: {slices:?}"))
                 })?;
+                if worst_pairs.is_none() && !query.compare && needs_search(&RouterTable::new(&model), query)? {
+                    let destinations = self.list_destinations(state, &[], slices)?;
+                    let output = search_slice(model, (&destinations, slice.index == 0), (query, assertions), progress)?;
+                    return Ok(TaskOutput::PairSearch(output.into()).into());
+                }
                 let (destination_slice, failure_slice) = split_sweep_slice(&state.network, slice);
                 let destinations = self.list_destinations(state, &[], &destination_slice.into())?;
                 let simulation = Simulation::converge(model, &destinations, progress);
@@ -163,7 +169,7 @@ impl Executor {
                     &simulation,
                     base_simulation,
                     FailureScope::Slice(failure_slice),
-                    (query, assertions),
+                    (query, worst_pairs.as_ref(), assertions),
                     progress,
                 )?;
                 let compare =
@@ -254,7 +260,7 @@ impl Executor {
             &simulation,
             base.as_ref(),
             FailureScope::Verdict(slices, &self.swept_loads),
-            (&SweepQuery { compare: true, ..query.clone() }, assertions),
+            (&SweepQuery { compare: true, ..query.clone() }, None, assertions),
             progress,
         )
     }

@@ -2,20 +2,24 @@
 
 use crate::correspondence::match_arc;
 use crate::error::{AnalysisError, Result};
-use crate::{FailureKind, Slice, SweepQuery};
+use crate::sweep::{Pair, WorstPairs};
+use crate::{FailureKind, Slice, SweepQuery, format_count};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_engine::{Failure, LANE_COUNT};
 use metaroute_network::{ArcId, LinkId, Network, RouterId, SRLG_COLUMN, normalize_unicode, split_risk_groups};
 use metaroute_selector::{NAME_COLUMN, REGION_COLUMN, RouterTable};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// Slightly less than four blocks of classes, because a slice's boundaries are not exact.
 const SLICE_ORIGIN_SET_COUNT: usize = 4 * LANE_COUNT - 4;
 /// The failed links of all failures in a slice. It bounds how long a verdict waits behind a sweep.
 const SLICE_FAILED_LINK_COUNT: usize = 20_000;
-/// The most links whose pairs a sweep tries.
-const MAX_PAIRED_LINK_COUNT: usize = 1000;
+/// The most failures whose pairs a sweep simulates one by one, and can list completely.
+const MAX_LISTED_FAILURE_COUNT: usize = 1000;
+/// The value of [`SweepQuery::pairs`] that selects failures by their kind.
+const ANY_SELECTOR: &str = "any";
 
 /// One failure of a sweep. `failure.routers` is sorted.
 pub(crate) struct Case {
@@ -23,15 +27,35 @@ pub(crate) struct Case {
     pub(crate) failure: Failure,
     /// The router, region or shared-risk group. Links have no name of their own.
     name: Option<String>,
+    /// The two failures of a pair.
+    parts: Option<[Arc<Case>; 2]>,
 }
 
 /// Returns the number of slices, each of which is some failures of some classes.
-pub(crate) fn count_sweep_slices(network: &Network, query: &SweepQuery) -> usize {
+pub(crate) fn count_sweep_slices(network: &Network, query: &SweepQuery, worst_pairs: Option<&WorstPairs>) -> usize {
     // The slices report an invalid query.
-    let paired_count = select_paired_links(&network.into(), query).map_or(0, |links| links.len());
+    let paired_count = list_paired_cases(&network.into(), query).map_or(0, |cases| cases.len());
+    if worst_pairs.is_none() && exceeds_listing(query, paired_count) {
+        return count_destination_slices(network);
+    }
     let kind_count = list_kinds(query).filter(|&kind| !list_kind(&network.into(), kind).is_empty()).count();
-    let failed_link_count = network.count_physical_links() * kind_count + paired_count.pow(2);
-    count_destination_slices(network) * failed_link_count.div_ceil(SLICE_FAILED_LINK_COUNT)
+    let pair_link_count = worst_pairs.map_or(paired_count.pow(2), |worst| 2 * worst.pairs.len());
+    let failed_link_count = network.count_physical_links() * kind_count + pair_link_count;
+    count_destination_slices(network) * failed_link_count.div_ceil(SLICE_FAILED_LINK_COUNT).max(1)
+}
+
+/// Returns whether `query` lists only the worst of its pairs, so that a search must find those first.
+pub(crate) fn needs_search(table: &RouterTable, query: &SweepQuery) -> Result<bool> {
+    Ok(exceeds_listing(query, list_paired_cases(table, query)?.len()))
+}
+
+fn exceeds_listing(query: &SweepQuery, paired_count: usize) -> bool {
+    query.worst.is_some() || paired_count > MAX_LISTED_FAILURE_COUNT
+}
+
+pub(crate) fn count_pairs(table: &RouterTable, query: &SweepQuery) -> Result<usize> {
+    let count = list_paired_cases(table, query)?.len();
+    Ok(count * count.saturating_sub(1) / 2)
 }
 
 /// Returns the part of the destinations and the part of the failures that `slice` covers.
@@ -50,13 +74,55 @@ fn list_kinds(query: &SweepQuery) -> impl Iterator<Item = FailureKind> {
     FailureKind::ALL.into_iter().filter(move |kind| selects_all || query.kinds.contains(kind))
 }
 
-pub(crate) fn list_cases(table: &RouterTable, query: &SweepQuery) -> Result<Vec<Case>> {
+/// Returns the single failures of `query`, then its pairs or else `worst_pairs`.
+pub(crate) fn list_cases(
+    table: &RouterTable,
+    query: &SweepQuery,
+    worst_pairs: Option<&WorstPairs>,
+) -> Result<Vec<Case>> {
+    let paired = list_paired_cases(table, query)?;
+    let pairs = match worst_pairs {
+        Some(worst) => worst.pairs.clone(),
+        None if exceeds_listing(query, paired.len()) => {
+            return Err(AnalysisError::Input(format!(
+                "a comparison takes no `worst`, and pairs of at most {MAX_LISTED_FAILURE_COUNT} failures; {} are selected",
+                paired.len()
+            )));
+        }
+        None => (0..paired.len() as u32).array_combinations().collect(),
+    };
+    let pairs = pairs.into_iter().map(|pair| Case::from_pair(&paired, pair));
+    Ok(list_kinds(query).flat_map(|kind| list_kind(table, kind)).chain(pairs).collect())
+}
+
+/// Returns the single failures of which `query` combines each two. Fails if `query` is invalid.
+pub(crate) fn list_paired_cases(table: &RouterTable, query: &SweepQuery) -> Result<Vec<Arc<Case>>> {
     if let Some(message) = list_missing_groups(table.network, &query.kinds).next() {
         return Err(AnalysisError::Input(message));
     }
-    let pairs = select_paired_links(table, query)?.into_iter().tuple_combinations();
-    let pairs = pairs.map(|(first, second)| Case::from_links(FailureKind::Pair, None, vec![first, second]));
-    Ok(list_kinds(query).flat_map(|kind| list_kind(table, kind)).chain(pairs).collect())
+    let default_selector = query.kinds.contains(&FailureKind::Pair).then_some(REGION_COLUMN);
+    let selector = query.pairs.as_deref().or(default_selector);
+    if query.worst.is_some_and(|count| selector.is_none() || !(1..=SweepQuery::MAX_WORST_COUNT).contains(&count)) {
+        let limit = SweepQuery::MAX_WORST_COUNT;
+        return Err(AnalysisError::Input(format!("`worst` needs `pairs`, and a value from 1 to {limit}")));
+    }
+    let Some(selector) = selector else { return Ok(Vec::new()) };
+    let mut cases = Vec::new();
+    if selector == ANY_SELECTOR {
+        let mut kinds = list_kinds(query).collect_vec();
+        if kinds.is_empty() {
+            kinds = vec![FailureKind::Link, FailureKind::Router, FailureKind::Srlg];
+        }
+        cases.extend(kinds.into_iter().flat_map(|kind| list_kind(table, kind)));
+    } else {
+        let links = list_live_links(table.network).filter(|link| is_link_selected(table, selector, link));
+        cases.extend(links.map(|link| Case::from_links(FailureKind::Link, None, vec![link])));
+    }
+    if cases.len() < 2 {
+        let count = format_count(cases.len() as u64, if selector == ANY_SELECTOR { "failure" } else { "link" });
+        return Err(AnalysisError::Input(format!("`{selector}` selects {count}; pairs need at least 2")));
+    }
+    Ok(cases.into_iter().map(Arc::new).collect())
 }
 
 /// Returns an error message for each of `kinds` of which `network` has no group that could fail.
@@ -119,16 +185,17 @@ pub(crate) fn list_kind(&RouterTable { network, ref types }: &RouterTable, kind:
                 list_router_groups(network, router)
                     .for_each(|name| groups.entry(name).or_default().routers.push(router));
             }
-            groups.into_iter().map(|(name, failure)| Case { kind, failure, name: Some(name.to_owned()) }).collect()
+            groups
+                .into_iter()
+                .map(|(name, failure)| Case { kind, failure, name: Some(name.to_owned()), parts: None })
+                .collect()
         }
         FailureKind::Pair => Vec::new(),
     }
 }
 
-fn select_paired_links(&RouterTable { network, ref types }: &RouterTable, query: &SweepQuery) -> Result<Vec<LinkId>> {
-    let default_selector = query.kinds.contains(&FailureKind::Pair).then_some(REGION_COLUMN);
-    let Some(selector) = query.pairs.as_deref().or(default_selector) else { return Ok(Vec::new()) };
-    let is_selected = |link: &LinkId| match selector.split_once('=') {
+fn is_link_selected(&RouterTable { network, ref types }: &RouterTable, selector: &str, link: &LinkId) -> bool {
+    match selector.split_once('=') {
         Some((column, values)) => {
             values.split(',').map(|value| normalize_unicode(value.trim())).any(|value| match column.trim() {
                 SRLG_COLUMN => list_groups(network, *link).contains(&&*value),
@@ -145,13 +212,6 @@ fn select_paired_links(&RouterTable { network, ref types }: &RouterTable, query:
             .map(|&arc| network.get_router_attribute(network.get_receiver(arc), selector))
             .map(|cell| cell.map(|cell| types.normalize_value(&selector.to_lowercase(), cell)))
             .all_equal(),
-    };
-    let links = list_live_links(network).filter(is_selected).collect_vec();
-    match links.len() {
-        2..=MAX_PAIRED_LINK_COUNT => Ok(links),
-        count => Err(AnalysisError::Input(format!(
-            "`{selector}` selects {count} links; pairs need 2 to {MAX_PAIRED_LINK_COUNT}"
-        ))),
     }
 }
 
@@ -165,18 +225,27 @@ pub(crate) fn match_failures(
         return cases.iter().map(|case| case.failure.clone()).collect();
     }
     let base_table = RouterTable { network: base, types: types.clone() };
-    let base_cases = cases.iter().map(|case| case.kind).dedup().flat_map(|kind| list_kind(&base_table, kind));
+    let singles = cases.iter().flat_map(|case| case.parts.iter().flatten().map(|part| &**part).chain([case]));
+    let base_cases = singles.map(|case| case.kind).unique().flat_map(|kind| list_kind(&base_table, kind));
     let identify_group = |case: &Case| {
         let column = if case.kind == FailureKind::Region { REGION_COLUMN } else { NAME_COLUMN };
         Some((case.kind, types.normalize_value(column, case.name.as_ref()?).into_owned()))
     };
-    let mut named: HashMap<_, _> = base_cases.filter_map(|case| Some((identify_group(&case)?, case.failure))).collect();
+    let named: HashMap<_, _> = base_cases.filter_map(|case| Some((identify_group(&case)?, case.failure))).collect();
     let match_link = |&link: &LinkId| Some(match_arc(network, link.forward_arc(), base)?.link());
     let match_case = |case: &Case| match identify_group(case) {
-        Some(key) => named.remove(&key).unwrap_or_default(),
+        Some(key) => named.get(&key).cloned().unwrap_or_default(),
         None => Failure { links: case.failure.links.iter().filter_map(match_link).collect(), routers: Vec::new() },
     };
-    cases.iter().map(match_case).collect()
+    let match_pair = |parts: &[Arc<Case>; 2]| join_failures(parts.each_ref().map(|part| match_case(part)).each_ref());
+    cases.iter().map(|case| case.parts.as_ref().map_or_else(|| match_case(case), match_pair)).collect()
+}
+
+fn join_failures([first, second]: [&Failure; 2]) -> Failure {
+    Failure {
+        links: first.links.iter().chain(&second.links).copied().sorted_unstable().dedup().collect(),
+        routers: first.routers.iter().merge(&second.routers).copied().dedup().collect(),
+    }
 }
 
 /// Returns each region or shared-risk group of `base` whose members differ in `network`, as a failure of its former
@@ -188,12 +257,12 @@ pub(crate) fn list_former_groups(kinds: &[FailureKind], table: &RouterTable, bas
     });
     let cases = kinds.flat_map(|&kind| list_kind(&base_table, kind)).collect_vec();
     let current = match_failures(&cases, &base_table, network);
-    let groups = cases.into_iter().zip(current).filter_map(|(Case { kind, failure: old, name }, current)| {
+    let groups = cases.into_iter().zip(current).filter_map(|(Case { kind, failure: old, name, .. }, current)| {
         let links =
             old.links.iter().filter_map(|link| Some(match_arc(base, link.forward_arc(), network)?.link())).sorted();
         let routers = old.routers.iter().filter_map(|&router| network.find_router(base.get_router_name(router)));
         let failure = Failure { links: links.collect(), routers: routers.collect() };
-        (failure != current).then_some((Case { kind, failure, name }, old))
+        (failure != current).then_some((Case { kind, failure, name, parts: None }, old))
     });
     groups.collect()
 }
@@ -207,7 +276,13 @@ fn identify_arc(network: &Network, arc: ArcId) -> ([&str; 2], usize, usize) {
 
 impl Case {
     fn from_links(kind: FailureKind, name: Option<String>, links: Vec<LinkId>) -> Self {
-        Self { kind, failure: Failure { links, routers: Vec::new() }, name }
+        Self { kind, failure: Failure { links, routers: Vec::new() }, name, parts: None }
+    }
+
+    pub(crate) fn from_pair(cases: &[Arc<Self>], pair: Pair) -> Self {
+        let parts = pair.map(|index| cases[index as usize].clone());
+        let failure = join_failures(parts.each_ref().map(|part| &part.failure));
+        Self { kind: FailureKind::Pair, failure, name: None, parts: Some(parts) }
     }
 
     pub(crate) fn format_name(&self, network: &Network) -> String {
@@ -215,6 +290,14 @@ impl Case {
             (names, _, 1) => names.join(" "),
             (names, index, count) => format!("{} (link {} of {count})", names.join(" "), index + 1),
         };
-        self.name.clone().unwrap_or_else(|| self.failure.links.iter().map(format_link).join(" + "))
+        let format_part = |part: &Arc<Self>| match &part.name {
+            Some(name) => format!("{} {name}", part.kind.as_str()),
+            None => part.format_name(network),
+        };
+        match (&self.name, &self.parts) {
+            (Some(name), _) => name.clone(),
+            (None, Some(parts)) => parts.iter().map(format_part).join(" + "),
+            (None, None) => format_link(&self.failure.links[0]),
+        }
     }
 }

@@ -4,7 +4,7 @@ use crate::comparison::ComparisonOutput;
 use crate::diff::{CauseFinder, DiffRows};
 use crate::dry_run::DryRunOutput;
 use crate::error::{AnalysisError, Result};
-use crate::sweep::{SweepOutput, count_sweep_slices, merge_option};
+use crate::sweep::{SearchOutput, SweepOutput, WorstPairs, count_sweep_slices, merge_option};
 use crate::{
     Assertions, DiffFilter, DryRunReport, ExplainQuery, Explanation, Overrides, RecheckScope, Slice, SliceTimings,
     SweepQuery, SweepReport,
@@ -47,7 +47,8 @@ pub enum Task {
     /// Lists the candidates of one route.
     Explain(ExplainQuery),
     /// Simulates failures. A comparison and `only-change` need `base`, which has the same failures.
-    Sweep { query: SweepQuery, base: Option<Arc<Sources>>, assertions: Assertions },
+    /// If it lists only the worst pairs, it first runs with no `worst_pairs`, and yields [`JobReport::NextTask`].
+    Sweep { query: SweepQuery, base: Option<Arc<Sources>>, assertions: Assertions, worst_pairs: Option<WorstPairs> },
     /// Lists every route that differs from `base`.
     FullDiff { base: Arc<Sources>, filter: DiffFilter },
     /// Checks the assertions and sums the traffic on the cached routes of the policy. The output is that of a dry run.
@@ -69,7 +70,7 @@ impl Job {
                 max_count.min((worker_count / replica_count) as usize)
             }
             Task::Explain(_) => 1,
-            Task::Sweep { query, .. } => count_sweep_slices(network, query),
+            Task::Sweep { query, worst_pairs, .. } => count_sweep_slices(network, query, worst_pairs.as_ref()),
             Task::FullDiff { filter, .. } => {
                 let destination_count = list_destinations_within(network, &filter.prefixes).count();
                 (destination_count * network.router_count()).div_ceil(FULL_DIFF_SLICE_PAIRS)
@@ -108,6 +109,7 @@ pub(crate) enum TaskOutput {
     Explain(Explanation),
     /// The failures, and the assertions with no failure.
     Sweep(Box<SweepOutput>, Option<Box<ComparisonOutput>>),
+    PairSearch(Box<SearchOutput>),
     FullDiff(DiffRows),
     /// The digest of the slice's routes.
     Recheck(u64),
@@ -116,11 +118,12 @@ pub(crate) enum TaskOutput {
 
 /// The result of a whole job.
 #[derive(Clone, Debug, PartialEq)]
-#[expect(clippy::large_enum_variant, reason = "a job has one report")]
 pub enum JobReport {
     DryRun(Box<DryRunReport>),
     Explain(Explanation),
     Sweep(SweepReport),
+    /// The job continues with this task, on the same policy and network.
+    NextTask(Task),
     FullDiff(DiffRows),
 }
 
@@ -169,6 +172,7 @@ impl JobOutput {
                 output.merge(*other);
                 merge_option(intact, other_intact, |intact, other| intact.merge(*other));
             }
+            (TaskOutput::PairSearch(output), TaskOutput::PairSearch(other)) => output.merge(*other)?,
             (TaskOutput::FullDiff(output), TaskOutput::FullDiff(other)) => output.merge(other),
             (TaskOutput::Empty, TaskOutput::Empty) => {}
             _ => return Err(AnalysisError::Internal("the outputs are not slices of one job".into())),
@@ -192,7 +196,7 @@ impl JobOutput {
                     .sweep
                     .take()
                     .zip(sweep.as_ref())
-                    .map(|(output, query)| output.finish(query, (assertions, Vec::new()), network));
+                    .map(|(output, query)| output.finish((query, None), (assertions, Vec::new()), network));
                 JobReport::DryRun(Box::new(DryRunReport {
                     sweep: sweep.transpose()?.map(Box::new),
                     ..output.finish(assertions, network)
@@ -202,9 +206,13 @@ impl JobOutput {
                 JobReport::DryRun(Box::new(output.finish(assertions, network)))
             }
             (TaskOutput::Explain(explanation), Task::Explain(_)) => JobReport::Explain(explanation),
-            (TaskOutput::Sweep(output, intact), Task::Sweep { query, assertions, .. }) => {
+            (TaskOutput::Sweep(output, intact), Task::Sweep { query, assertions, worst_pairs, .. }) => {
                 let results = intact.map(|intact| intact.finish(assertions, network).assertions).unwrap_or_default();
-                JobReport::Sweep(output.finish(query, (assertions, results), network)?)
+                JobReport::Sweep(output.finish((query, worst_pairs.as_ref()), (assertions, results), network)?)
+            }
+            (TaskOutput::PairSearch(output), Task::Sweep { query, base, assertions, .. }) => {
+                let (worst_pairs, assertions) = (Some(output.finish(query, network)?), assertions.clone());
+                JobReport::NextTask(Task::Sweep { query: query.clone(), base: base.clone(), assertions, worst_pairs })
             }
             (TaskOutput::FullDiff(rows), Task::FullDiff { .. }) => JobReport::FullDiff(rows),
             _ => return Err(AnalysisError::Internal("the output belongs to another kind of job".into())),

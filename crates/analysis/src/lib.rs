@@ -50,4 +50,5 @@ pub use recheck::{RECHECK_PART_COUNT, RecheckScope};
 pub use routes::{Lookup, list_routes, parse_lookups, parse_routes_csv, write_routes_csv};
 pub use scenario::Scenario;
 pub use slice::{SLICES_PER_SHARE, Slice, SliceSet, list_base_destinations};
+pub use sweep::WorstPairs;
 pub use traffic::write_loads_csv;

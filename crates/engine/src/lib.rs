@@ -67,7 +67,7 @@ pub use shard::{
 };
 pub use simd::{LANE_COUNT, LaneMask, iterate_lanes};
 pub use simulation::Simulation;
-pub use sweep::{Failure, FailureSweeper};
+pub use sweep::{Failure, FailureSweeper, LaneEffect, PairBlock, PairVisitor};
 pub use table::{FIRST_ARC_SLOT, Findings, Selection, Table};
 pub use totals::{Totals, Violation, ViolationKind};
 

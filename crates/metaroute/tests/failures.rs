@@ -65,6 +65,29 @@ fn pairs_select_every_spelling_of_a_declared_value() {
 }
 
 #[test]
+fn search_finds_the_pairs_that_cut_off_a_router_and_overload_a_link() {
+    // `d` has three paths to `a`. Only the last one is too narrow, and a duct holds both links of the other two at `d`.
+    let directory = write_files(&[
+        ("routers.csv", "name a b c d"),
+        ("links.csv", "router,neighbor,bandwidth_mbps,srlg a,d,100,duct a,b,100, b,d,100,duct a,c,10, c,d,100,"),
+        ("demands.csv", "router,destination,mbps d,10.0.0.1,30"),
+        ("intent.txt", "reachable from name=d\nmax utilization 90%"),
+    ]);
+    let arguments = "sweep hops.mr --assertions=intent.txt --pairs=any --worst=1";
+    let report = run_in_directory(&directory, 1, arguments);
+    assert_eq!(report["failure_count"], 45);
+    let [worst, load] = [&report["failures"][0], &report["pair_search"]["worst_loads"][0]];
+    assert_eq!((&worst["name"], &worst["lost_count"]), (&json!("a c + srlg duct"), &json!(2)));
+    assert_eq!(load["link"], json!({"router": "c", "neighbor": "a", "load_mbps": 30.0, "utilization": 3.0}));
+
+    let report = run_in_directory(&directory, 1, &format!("{arguments} --failures=link"));
+    assert_eq!(report["failure_count"], 5 + 10);
+    assert_eq!(report["failures"][0]["broken_assertions"][0]["text"], "max utilization 90%");
+    let error = run_in_directory(&directory, 2, "sweep hops.mr --pairs=any --worst=0");
+    assert!(error["error"].as_str().unwrap().contains("from 1 to 10000"), "{error}");
+}
+
+#[test]
 fn rounding_among_parallel_links_breaks_no_utilization_limit() {
     let [base, changed] = [(); 2].map(|()| {
         write_files(&[

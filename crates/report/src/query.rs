@@ -13,7 +13,7 @@ pub struct ExplainQuery {
     pub destination: String,
 }
 
-/// The failures to simulate, each alone.
+/// The failures to simulate.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SweepQuery {
@@ -21,9 +21,22 @@ pub struct SweepQuery {
     pub kinds: Vec<FailureKind>,
     /// Also fails each two links of a selection, and then no other kind by default. `COLUMN` selects the links whose
     /// routers differ in that column, and `COLUMN=VALUE,...` those with a value in a column of `links.csv`.
+    /// `any` combines each two failures of `kinds`, by default of links, routers and shared-risk groups.
     pub pairs: Option<String>,
+    /// Lists only this many pairs for each kind of harm. The default is all for up to 1,000 selected failures, and else 100.
+    pub worst: Option<u32>,
     /// Lists only the failures that are worse or better than in the base.
     pub compare: bool,
+}
+
+impl SweepQuery {
+    pub const MAX_WORST_COUNT: u32 = 10_000;
+    const DEFAULT_WORST_COUNT: u32 = 100;
+
+    /// Returns the number of pairs that a search lists for each kind of harm.
+    pub fn get_worst_count(&self) -> usize {
+        self.worst.unwrap_or(Self::DEFAULT_WORST_COUNT) as usize
+    }
 }
 
 /// Selects rows of the full diff. An empty field selects everything.

@@ -13,7 +13,7 @@ pub enum FailureKind {
     Region,
     /// The links and routers of one shared-risk group.
     Srlg,
-    /// Two links.
+    /// Two failures of the other kinds.
     Pair,
 }
 
@@ -29,7 +29,7 @@ impl FailureKind {
 /// The result of a failure sweep.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SweepReport {
-    /// The number of failures that were simulated.
+    /// The number of failures and pairs that the sweep covers.
     pub failure_count: u64,
     /// If true, `failures` describes only what differs from the base under the same failure.
     #[serde(default)]
@@ -41,13 +41,33 @@ pub struct SweepReport {
     pub failures: Vec<FailureImpact>,
     /// The assertions, checked with no failure.
     pub assertions: Vec<AssertionResult>,
+    /// Set if `failures` has only the worst pairs.
+    #[serde(default)]
+    pub pair_search: Option<PairSearch>,
+}
+
+/// A search of all pairs for the worst.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PairSearch {
+    /// The most pairs that are listed for each kind of harm.
+    pub worst_count: u32,
+    /// Of the link directions whose load a pair raises, those that reach the highest utilization, highest first.
+    pub worst_loads: Vec<WorstLoad>,
+}
+
+/// The highest load of a link direction under any pair of failures.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct WorstLoad {
+    pub link: LinkLoad,
+    /// The name of a pair that causes it.
+    pub failure: String,
 }
 
 /// The effect of one failure on the routers that stay live.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FailureImpact {
     pub kind: FailureKind,
-    /// The region, the router, the shared-risk group, or the two ends of each link.
+    /// The region, the router, the shared-risk group, the two ends of the link, or the two failures of a pair.
     pub name: String,
     pub lost_count: u64,
     /// The part of `lost_count` for prefixes whose every origin is among the failed routers.

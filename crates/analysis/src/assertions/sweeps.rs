@@ -12,6 +12,11 @@ impl Assertions {
         })
     }
 
+    /// Returns the line of each assertion that compares with a base.
+    pub(crate) fn list_base_comparison_lines(&self) -> impl Iterator<Item = u32> {
+        self.items.iter().filter(|assertion| assertion.needs_base()).map(|assertion| assertion.line)
+    }
+
     /// Returns the indexes of the checks that read whole paths.
     pub(crate) fn list_path_checks(&self) -> Vec<usize> {
         let checks = self.items.iter().zip(self.list_check_indexes());

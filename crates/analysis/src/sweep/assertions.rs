@@ -122,7 +122,7 @@ impl<'a> PathChecker<'a> {
 
 /// Removes the violations whose router, as `map_router` names it, violates the check at `index` at least as much in
 /// `forwarding`.
-fn remove_shared(
+pub(super) fn remove_shared(
     violations: &mut Vec<Violation>,
     (checks, index): (&Checks, usize),
     forwarding: &Forwarding,

@@ -1,6 +1,7 @@
 //! The state of the change or its base under one failure at a time.
 
 use super::side::Side;
+use super::table_effect::TableEffect;
 use crate::forwarding::{DeadEnd, Forwarding, PacketClassId, list_dead_end_differences};
 use itertools::Itertools;
 use metaroute_engine::{Failure, FailureSweeper, Selection};
@@ -21,30 +22,6 @@ pub(super) struct FailedSide<'a> {
     changed_tables: Vec<usize>,
     /// Empty unless routes cross iBGP sessions: the dead ends of each class, or `None` if the failure does not affect it.
     dead_ends: foldhash::HashMap<PacketClassId, Option<Vec<DeadEnd>>>,
-}
-
-/// What a failure changes in one table.
-#[derive(Clone, Default, PartialEq)]
-pub(super) struct TableEffect {
-    /// Sorted by router.
-    selections: Vec<(RouterId, Selection)>,
-    /// The arcs that become a tie, or cease to be one. Sorted by receiver.
-    ties: Vec<ArcId>,
-    /// The routers that start or cease to discard, sorted.
-    discards: Vec<RouterId>,
-}
-
-impl TableEffect {
-    #[inline]
-    fn is_empty(&self) -> bool {
-        self.selections.is_empty() && self.ties.is_empty() && self.discards.is_empty()
-    }
-
-    fn clear(&mut self) {
-        self.selections.clear();
-        self.ties.clear();
-        self.discards.clear();
-    }
 }
 
 impl<'a> FailedSide<'a> {
@@ -166,9 +143,7 @@ impl<'a> FailedSide<'a> {
 
     #[inline]
     fn list_changed_matches(&self, class: PacketClassId) -> impl Iterator<Item = RouterId> {
-        let routers = self.list_effects(class).flat_map(|effect| &effect.selections).map(|&(router, _)| router);
-        let routers = routers.chain(self.list_effects(class).flat_map(|effect| &effect.discards).copied());
-        routers.chain(self.list_changed_ties(class).map(|arc| self.intact.network().get_receiver(arc)))
+        self.list_effects(class).flat_map(|effect| effect.list_routers(self.intact.network()))
     }
 
     #[inline]
@@ -200,8 +175,7 @@ impl<'a> FailedSide<'a> {
     pub(super) fn get_forwarding(&self, class: PacketClassId) -> Forwarding<'_> {
         let mut forwarding = self.intact.get_forwarding(class);
         for (view, index) in forwarding.tables.iter_mut().zip(self.intact.classes.list_table_indexes(Some(class))) {
-            let TableEffect { selections, ties, discards } = &self.effects[index as usize];
-            (view.overrides, view.changed_ties, view.changed_discards) = (selections, ties, discards);
+            self.effects[index as usize].apply_to(view);
         }
         if let Some(Some(dead_ends)) = self.dead_ends.get(&class) {
             forwarding.dead_ends = dead_ends;

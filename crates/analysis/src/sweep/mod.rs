@@ -8,17 +8,18 @@ mod batch;
 mod difference;
 mod failed_paths;
 mod failed_side;
-
 mod groups;
 mod increases;
 mod loads;
 mod members;
 mod output;
+mod pairs;
 mod plan;
 mod routes;
 mod shared_loads;
 mod side;
 mod survival;
+mod table_effect;
 mod traffic;
 
 use crate::error::Result;
@@ -33,6 +34,8 @@ use itertools::Itertools;
 use metaroute_engine::Simulation;
 use metaroute_selector::RouterTable;
 pub(crate) use output::{SweepOutput, merge_option};
+pub use pairs::WorstPairs;
+pub(crate) use pairs::{Pair, SearchOutput, search_slice};
 use plan::Plan;
 use shared_loads::LoadSweep;
 pub(crate) use shared_loads::{FailureScope, LoadCache};
@@ -40,12 +43,12 @@ use side::BASE;
 use std::sync::Arc;
 pub(crate) use survival::check_survival;
 
-/// Simulates each failure of `scope` on `simulation`. A comparison and `only-change` need a `base`.
+/// Simulates each failure of `scope` on `simulation`, and no other pairs than any `worst_pairs`. A comparison and `only-change` need a `base`.
 pub(crate) fn sweep_slice(
     simulation: &Simulation,
     base: Option<&Simulation>,
     scope: FailureScope,
-    (query, assertions): (&SweepQuery, &Assertions),
+    (query, worst_pairs, assertions): (&SweepQuery, Option<&WorstPairs>, &Assertions),
     progress: &Progress,
 ) -> Result<SweepOutput> {
     let (network, base_network) = (simulation.model().network(), base.map(|base| base.model().network()));
@@ -57,7 +60,7 @@ pub(crate) fn sweep_slice(
     let other_network = base_network.filter(|base| !base.shares_state_with(network));
     let versions = std::iter::once((simulation, &index)).chain(base.zip(base_index.as_ref())).collect_vec();
     let (cases, networks) =
-        (list_cases(&table, query)?, versions.iter().map(|(simulation, _)| simulation.model().network()));
+        (list_cases(&table, query, worst_pairs)?, versions.iter().map(|(simulation, _)| simulation.model().network()));
     let demands = index.demands.clone();
     let base_demands = match other_network {
         Some(base_network) => DemandIndex::new(network, base_network, &versions[BASE].1.checks.tree).map(Arc::new),

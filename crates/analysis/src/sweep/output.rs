@@ -1,14 +1,17 @@
 //! The mergeable result of some slices of a sweep, and its conversion to the report.
 
 use super::loads::{IntactLoads, LoadChange, LoadEvaluator};
+use super::pairs::WorstPairs;
 use super::side::{BASE, CHANGE};
 use crate::assertions::{AssertionOutputs, UtilizationLimit};
 use crate::error::Result;
-use crate::failures::{Case, list_cases};
+use crate::failures::{Case, count_pairs, list_cases};
 use crate::gate::format_count;
 use crate::route_counter::RouteCounter;
 use crate::traffic::UTILIZATION_TOLERANCE;
-use crate::{AssertionResult, Assertions, FailureImpact, FailureTraffic, LinkLoad, SweepQuery, SweepReport};
+use crate::{
+    AssertionResult, Assertions, FailureImpact, FailureTraffic, LinkLoad, PairSearch, SweepQuery, SweepReport,
+};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, Rate, to_mbps};
 use metaroute_selector::{ColumnTypes, RouterTable};
@@ -88,12 +91,12 @@ impl SweepOutput {
     /// `results` are those of the assertions with no failure.
     pub(crate) fn finish(
         mut self,
-        query: &SweepQuery,
+        (query, worst_pairs): (&SweepQuery, Option<&WorstPairs>),
         (assertions, mut results): (&Assertions, Vec<AssertionResult>),
         network: &Network,
     ) -> Result<SweepReport> {
-        let (cases, limits) =
-            (list_cases(&RouterTable { network, types: self.column_types }, query)?, self.utilization_limits);
+        let table = RouterTable { network, types: self.column_types };
+        let (cases, limits) = (list_cases(&table, query, worst_pairs)?, self.utilization_limits);
         for failure in self.failures.values_mut() {
             let shared_loads = std::mem::take(&mut failure.shared_loads);
             failure.loads[BASE].merge(shared_loads.clone());
@@ -130,8 +133,19 @@ impl SweepOutput {
                     Some(format!("failures add load to {} without a capacity", format_count(count as u64, "link")));
             }
         }
+        for line in assertions.list_base_comparison_lines().filter(|_| worst_pairs.is_some()) {
+            if let Some(result) = results.iter_mut().find(|result| result.line == line) {
+                (result.is_partial, result.warning) = (true, Some("checked only under the listed pairs".into()));
+            }
+        }
+        let omitted_count =
+            worst_pairs.map_or(Ok(0), |worst| count_pairs(&table, query).map(|count| count - worst.pairs.len()))?;
         Ok(SweepReport {
-            failure_count: cases.len() as u64,
+            failure_count: (cases.len() + omitted_count) as u64,
+            pair_search: worst_pairs.map(|worst| PairSearch {
+                worst_count: query.get_worst_count() as u32,
+                worst_loads: worst.loads.clone(),
+            }),
             is_comparison: self.is_comparison,
             load_failure_count: None,
             failures: impacts,

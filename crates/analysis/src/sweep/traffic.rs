@@ -48,13 +48,10 @@ impl BatchTraffic {
     /// `side` must have no failure.
     pub(super) fn new(demands: &DemandIndex, side: &FailedSide, side_index: usize, batch: &[Group]) -> Self {
         let (own_network, mut hops) = (side.intact.network(), Vec::new());
-        let list_flows = |(group_index, group): (usize, &Group)| {
+        let load_flows = |(group_index, group): (usize, &Group)| {
             let class = group.get_class(side_index)?;
-            let destinations = group.members.iter().filter_map(|member| member.get_own_destination(side_index));
-            let demands = destinations.flat_map(|destination| demands.list_demands(destination.index()));
-            let rates = demands.map(|(_, demand)| (demand.router, demand.rate)).into_grouping_map().sum();
             let forwarding = side.get_forwarding(class);
-            let flows = rates.into_iter().sorted_unstable().map(|(router, rate)| {
+            let flows = list_flows(demands, group, side_index).into_iter().map(|(router, rate)| {
                 let start = hops.len();
                 let delivered_rate = forward_rate(&forwarding, (router, rate), |arc, rate| hops.push((arc, rate)));
                 Flow { router, rate, delivered_rate, hops: start..hops.len() }
@@ -68,7 +65,7 @@ impl BatchTraffic {
             let visited_routers = visits.iter().rev().map(|&(router, _)| router.index()).collect();
             (!flows.is_empty()).then_some(GroupFlows { group_index, class, flows, visits, visited_routers })
         };
-        let groups = batch.iter().enumerate().filter_map(list_flows).collect();
+        let groups = batch.iter().enumerate().filter_map(load_flows).collect();
         Self { groups, hops, rates: vec![0; own_network.arc_count()], changed_flows: Vec::new() }
     }
 
@@ -173,8 +170,20 @@ fn compare_deliveries(flows: [&Flow; 2], delivered_rates: [Option<Rate>; 2]) -> 
     first - second
 }
 
+/// Returns the sum of the demands from each router to `group`, in ascending order of routers.
+pub(super) fn list_flows(demands: &DemandIndex, group: &Group, side_index: usize) -> Vec<(RouterId, Rate)> {
+    let destinations = group.members.iter().filter_map(|member| member.get_own_destination(side_index));
+    let demands = destinations.flat_map(|destination| demands.list_demands(destination.index()));
+    let rates = demands.map(|(_, demand)| (demand.router, demand.rate)).into_grouping_map().sum();
+    rates.into_iter().sorted_unstable().collect()
+}
+
 /// Visits each arc that carries `rate` from `router`, with its share. Returns the rate that is delivered.
 #[inline]
-fn forward_rate(forwarding: &Forwarding, (router, rate): (RouterId, Rate), mut visit: impl FnMut(ArcId, Rate)) -> Rate {
+pub(super) fn forward_rate(
+    forwarding: &Forwarding,
+    (router, rate): (RouterId, Rate),
+    mut visit: impl FnMut(ArcId, Rate),
+) -> Rate {
     forwarding.forward_demand(Demand { router, rate }, |arc, rate, divisor| visit(arc, rate / Rate::from(divisor)))
 }

@@ -90,7 +90,12 @@ fn sweep_counts_the_packets_that_the_loss_of_each_router_stops() {
         let case = OverlayCase::new(seed);
         let (network, intact) = (&case.network, list_outcomes(&case, &case.network));
         let query = SweepQuery { kinds: vec![FailureKind::Router], ..SweepQuery::default() };
-        let task = Task::Sweep { query, base: None, assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap() };
+        let task = Task::Sweep {
+            worst_pairs: None,
+            query,
+            base: None,
+            assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap(),
+        };
         let job = Job { policy: Arc::new(case.policy.sources.clone()), task };
         let JobReport::Sweep(report) = run_job(network, &job, 2).unwrap() else { panic!("the job is a sweep") };
         for (router, index) in network.list_routers().cartesian_product(0..3) {

@@ -77,7 +77,10 @@ pub(crate) fn run_slices(
     });
     let mut merged = outputs.next().unwrap()?;
     outputs.try_for_each(|output| merged.merge(output?))?;
-    merged.finish(job, &state.network)
+    match merged.finish(job, &state.network)? {
+        JobReport::NextTask(task) => run_slices(executor, state, &Job { policy: job.policy.clone(), task }, count),
+        report => Ok(report),
+    }
 }
 
 pub(crate) fn run_job(network: &Network, job: &Job, slice_count: u32) -> Result<JobReport, AnalysisError> {

@@ -62,6 +62,7 @@ fn simulate_failure(
 
 fn run_sweep(network: &Network, policy: Arc<Sources>, kinds: Vec<FailureKind>, assertions: &str) -> SweepReport {
     let task = Task::Sweep {
+        worst_pairs: None,
         base: None,
         query: SweepQuery { kinds, ..Default::default() },
         assertions: Assertions::parse("intent.txt", assertions).unwrap(),

@@ -17,7 +17,12 @@ fn run_sweep(
     let assertions = Assertions::parse("intent.txt", assertions).unwrap();
     let job = Job {
         policy: policy.clone(),
-        task: Task::Sweep { query: SweepQuery { compare: base.is_some(), ..query }, base: base.cloned(), assertions },
+        task: Task::Sweep {
+            worst_pairs: None,
+            query: SweepQuery { compare: base.is_some(), ..query },
+            base: base.cloned(),
+            assertions,
+        },
     };
     let report = run_job(network, &job, 1).unwrap();
     assert_eq!(run_job(network, &job, 3).unwrap(), report);
@@ -131,8 +136,12 @@ fn loads_under_links_groups_and_pairs_equal_simulating_each_alone() {
         .chain(groups[0].iter().copied().combinations(2))
         .collect_vec();
     let round_values = |values: [f64; 2]| values.map(|value| (value * 1e3).round() as i64);
-    let query =
-        SweepQuery { kinds: vec![FailureKind::Link, FailureKind::Srlg], pairs: Some("srlg=x".into()), compare: false };
+    let query = SweepQuery {
+        kinds: vec![FailureKind::Link, FailureKind::Srlg],
+        pairs: Some("srlg=x".into()),
+        worst: None,
+        compare: false,
+    };
     let report = run_sweep(&network, &policy, None, query, "");
     assert_eq!(report.failure_count, failures.len() as u64);
     let is_harmful = |&[dropped, utilization]: &[i64; 2]| dropped > 0 || utilization > 1000;

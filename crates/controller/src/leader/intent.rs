@@ -235,6 +235,13 @@ impl Intent {
 }
 
 impl JobPlan {
+    /// Plans `task` for the same policies and intent.
+    pub fn plan_next_task(&self, task: Task) -> Self {
+        let mut job = Job { policy: Arc::default(), task };
+        job.sources_mut().zip(&self.policies).for_each(|(sources, own)| *sources = own.clone());
+        self.intent.plan_job(job.policy, job.task)
+    }
+
     /// Does the part of [`Self::explain_changes`] that needs no output, so that it can run beside the slices.
     pub fn prepare_explanation(&self) {
         // The explanation repeats any failure.

@@ -38,9 +38,14 @@ impl Controller {
         .await
     }
 
-    pub(super) async fn run_job(&self, caller: &Caller, plan: JobPlan) -> ApiResult<JobReport> {
-        let output = self.run_slices(caller, &plan).await?;
-        run_computation(move || plan.finish_job(output)).await
+    pub(super) async fn run_job(&self, caller: &Caller, mut plan: JobPlan) -> ApiResult<JobReport> {
+        loop {
+            let (output, finished) = (self.run_slices(caller, &plan).await?, plan.clone());
+            plan = match run_computation(move || finished.finish_job(output)).await? {
+                JobReport::NextTask(task) => run_computation(move || Ok(plan.plan_next_task(task))).await?,
+                report => return Ok(report),
+            };
+        }
     }
 
     pub(super) async fn stream_diff(self: Arc<Self>, caller: Caller, request: DiffRequest) -> ApiResult<CsvStream> {

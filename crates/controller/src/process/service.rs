@@ -261,6 +261,7 @@ impl ControlPlane for Service {
                 query,
                 base: Some(intent.policy.clone()),
                 assertions: intent.parse_assertions(assertions.as_deref())?,
+                worst_pairs: None,
             })
         });
         let job = async { self.0.run_job(&caller, plan.await?).await };

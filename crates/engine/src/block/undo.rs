@@ -3,6 +3,7 @@
 use super::Block;
 use super::inputs::FIRST_FAILED_EXTENSION;
 use crate::Model;
+use crate::compile::ExtensionId;
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LaneMask, Simd, Word, with_simd};
 use metaroute_network::ArcId;
@@ -13,6 +14,14 @@ pub(super) struct Snapshot {
     /// The nodes that `advance_snapshot` has changed in `routes`, and their earlier rows.
     advanced_nodes: Vec<NodeIndex>,
     earlier_routes: Vec<Word>,
+    /// The arcs that have failed in `routes`, sorted.
+    failed_arcs: Vec<(ArcId, LaneMask)>,
+}
+
+impl Snapshot {
+    fn find_failed_arc(&self, arc: ArcId) -> Option<usize> {
+        self.failed_arcs.binary_search_by_key(&arc, |&(arc, _)| arc).ok()
+    }
 }
 
 impl Block {
@@ -30,18 +39,35 @@ impl Block {
 
     /// Converges while each of the distinct `arcs` has failed in its lanes. `graph` is unchanged afterwards.
     pub(crate) fn converge_without(&mut self, model: &Model, graph: &mut Graph, arcs: &[(ArcId, LaneMask)]) {
-        let set_extension = |graph: &mut Graph, arc, extension| {
-            let receiver = graph.get_node(model.network().get_receiver(arc));
-            graph.set_extension(receiver, arc, extension).map(|edge| (receiver, edge.get_slot(model.layout.slot_mask)))
-        };
-        self.inputs.failed_extensions.splice(.., arcs.iter().map(|&(arc, lanes)| (model.get_extension(arc), lanes)));
-        for (&(arc, lanes), extension) in arcs.iter().zip(FIRST_FAILED_EXTENSION..) {
-            if let Some((receiver, slot)) = set_extension(graph, arc, extension) {
+        self.inputs.failed_extensions.truncate(self.snapshot.failed_arcs.len());
+        for &(arc, lanes) in arcs {
+            if let Some((receiver, slot)) = self.fail_arc(model, graph, arc, lanes) {
                 self.request_withdrawal(receiver, lanes & self.find_slot_lanes(model, receiver, slot));
             }
         }
         self.converge(model, graph);
-        arcs.iter().for_each(|&(arc, _)| _ = set_extension(graph, arc, model.get_extension(arc)));
+        for &(arc, _) in arcs {
+            let extension = self.snapshot.find_failed_arc(arc).map(|index| FIRST_FAILED_EXTENSION + index as u32);
+            set_extension(model, graph, arc, extension.unwrap_or(model.get_extension(arc)));
+        }
+    }
+
+    /// Keeps the sorted `arcs` failed in their lanes until the next call. No route of the snapshot may use them there.
+    pub(crate) fn set_failed_arcs(&mut self, model: &Model, graph: &mut Graph, arcs: &[(ArcId, LaneMask)]) {
+        for (arc, _) in self.snapshot.failed_arcs.drain(..) {
+            set_extension(model, graph, arc, model.get_extension(arc));
+        }
+        self.inputs.failed_extensions.clear();
+        arcs.iter().for_each(|&(arc, lanes)| _ = self.fail_arc(model, graph, arc, lanes));
+        self.snapshot.failed_arcs.extend(arcs);
+    }
+
+    /// Gives `arc` an extension that fails in `lanes`, and in those of the snapshot. Returns its receiver and its slot.
+    fn fail_arc(&mut self, model: &Model, graph: &mut Graph, arc: ArcId, lanes: LaneMask) -> Option<(NodeIndex, u32)> {
+        let lanes = lanes | self.snapshot.find_failed_arc(arc).map_or(0, |index| self.snapshot.failed_arcs[index].1);
+        let extension = FIRST_FAILED_EXTENSION + self.inputs.failed_extensions.len() as u32;
+        self.inputs.failed_extensions.push((model.get_extension(arc), lanes));
+        set_extension(model, graph, arc, extension)
     }
 
     /// Returns the routes whose weight may differ from the snapshot.
@@ -94,7 +120,7 @@ impl Block {
 
     /// Undoes `advance_snapshot` in the snapshot and the routes, which must have no changes.
     pub(crate) fn restore_snapshot(&mut self, model: &Model) {
-        let Snapshot { routes, advanced_nodes, earlier_routes } = &mut self.snapshot;
+        let Snapshot { routes, advanced_nodes, earlier_routes, .. } = &mut self.snapshot;
         for (node, earlier) in advanced_nodes.drain(..).zip(earlier_routes.chunks(model.layout.word_count)) {
             routes[get_row_range(model, node)].copy_from_slice(earlier);
             self.state.changes.insert(node, LaneMask::MAX);
@@ -102,6 +128,12 @@ impl Block {
         earlier_routes.clear();
         self.revert_changes(model);
     }
+}
+
+/// Returns the receiver and the slot of `arc`, unless it is not usable.
+fn set_extension(model: &Model, graph: &mut Graph, arc: ArcId, extension: ExtensionId) -> Option<(NodeIndex, u32)> {
+    let receiver = graph.get_node(model.network().get_receiver(arc));
+    graph.set_extension(receiver, arc, extension).map(|edge| (receiver, edge.get_slot(model.layout.slot_mask)))
 }
 
 #[inline(always)]

@@ -3,7 +3,9 @@
 //! Lanes are independent, so one convergence can simulate another failure in each. See `journal/failure-sweeps.md`.
 
 mod dependencies;
+mod footprints;
 mod overlay;
+mod pairs;
 mod rounds;
 mod runner;
 mod watch;
@@ -12,6 +14,7 @@ use crate::simd::{LaneMask, iterate_lanes};
 use crate::ties::TieUpdate;
 use crate::{ClassId, LANE_COUNT, Selection, Simulation, Table};
 use metaroute_network::{ArcId, LinkId, Network, RouterId};
+pub use pairs::{LaneEffect, PairBlock, PairVisitor};
 use runner::Runner;
 
 /// Links and routers that fail together.
@@ -45,6 +48,8 @@ struct Effect {
     ties: Vec<TieUpdate>,
     /// As `ties`, for the routers that discard. A bit is the id of a router.
     discards: Vec<TieUpdate>,
+    /// The routers whose weight may have changed. Only a search for pairs records them.
+    reranked_routers: Vec<(RouterId, LaneMask)>,
 }
 
 struct BlockEffects {
@@ -73,8 +78,7 @@ impl<'a> FailureSweeper<'a> {
         failures: &[&Failure],
         watched: Option<&[RouterId]>,
     ) -> Self {
-        let bindings = simulation.model().bindings();
-        if bindings.find_session_overlay().or(bindings.find_eliminating_overlay()).is_some() {
+        if simulation.model().has_igp_dependent_routes() {
             return Self { simulation, blocks: overlay::run_failures(simulation, class_ids, failures) };
         }
         let mut sweeper = Self::with_fixed_suppressions(simulation, class_ids, failures, watched);
@@ -89,7 +93,9 @@ impl<'a> FailureSweeper<'a> {
         failures: &[&Failure],
         watched: Option<&[RouterId]>,
     ) -> Self {
-        let runners = class_ids.chunks(LANE_COUNT).map(|class_ids| Runner::new(simulation, class_ids, watched));
+        let runners = class_ids
+            .chunks(LANE_COUNT)
+            .map(|class_ids| Runner::new(simulation, class_ids, LANE_COUNT / class_ids.len(), watched));
         let blocks = runners.map(|runner| runner.run_failures(failures));
         Self { simulation, blocks: blocks.collect() }
     }
@@ -147,5 +153,16 @@ impl<'a> FailureSweeper<'a> {
                 }
             }
         }
+    }
+}
+
+impl crate::Model {
+    /// Returns whether a failure changes a route only through a chain of changed routes of neighbors, to the same prefix.
+    pub fn has_local_failures(&self) -> bool {
+        !self.has_igp_dependent_routes() && self.witnesses.is_none()
+    }
+
+    fn has_igp_dependent_routes(&self) -> bool {
+        self.bindings().find_session_overlay().or(self.bindings().find_eliminating_overlay()).is_some()
     }
 }

@@ -66,7 +66,13 @@ impl RoundPlanner {
     }
 
     /// Queues the lanes of `task` in which the failed `arcs` carry many routes. Returns the other lanes.
-    pub(super) fn queue_large_lanes(&mut self, task: Task, arcs: impl Iterator<Item = ArcId>) -> LaneMask {
+    /// `extend_lanes` adds the lanes that must be in the same round.
+    pub(super) fn queue_large_lanes(
+        &mut self,
+        task: Task,
+        arcs: impl Iterator<Item = ArcId>,
+        extend_lanes: impl Fn(LaneMask) -> LaneMask,
+    ) -> LaneMask {
         let mut rows = arcs.filter_map(|arc| self.arc_samples.get(&arc));
         let Some(mut samples) = rows.next().map(|row| **row) else { return task.lanes };
         rows.for_each(|row| samples.iter_mut().zip(row.iter()).for_each(|(samples, other)| *samples |= other));
@@ -74,6 +80,7 @@ impl RoundPlanner {
         while let Some(max_count @ MIN_SAMPLE_COUNT..) = iterate_lanes(remaining).map(|lane| counts[lane]).max() {
             let large = iterate_lanes(remaining).filter(|&lane| counts[lane] * MAX_SIZE_RATIO >= max_count);
             let (lanes, union) = large.fold((0, 0), |(lanes, union), lane| (lanes | 1 << lane, union | samples[lane]));
+            let lanes = extend_lanes(lanes);
             self.large_tasks.push((Task { lanes, ..task }, union));
             remaining &= !lanes;
         }

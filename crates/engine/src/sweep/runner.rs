@@ -17,7 +17,7 @@ use metaroute_policy::poll_cancellation;
 pub(super) struct Runner<'a> {
     model: &'a Model,
     graph: Graph,
-    /// It has as many copies of the classes as fit, and each copy can have another failure.
+    /// Each copy of the classes in it can have another failure.
     block: Block,
     class_count: usize,
     /// By node: the lanes of the first copy in which a failure of its route matters.
@@ -25,17 +25,23 @@ pub(super) struct Runner<'a> {
     watch: Option<Watch>,
     /// `None` if no router can discard in these classes.
     tester: Option<RouteTester<'a>>,
-    planner: RoundPlanner,
+    pub(super) planner: RoundPlanner,
+    pub(super) records_reranked_routers: bool,
     /// By arc.
     slots: Vec<u32>,
     failed_arcs: Vec<(ArcId, LaneMask)>,
 }
 
 impl<'a> Runner<'a> {
-    pub(super) fn new(simulation: &'a Simulation, class_ids: &[ClassId], watched: Option<&[RouterId]>) -> Self {
+    pub(super) fn new(
+        simulation: &'a Simulation,
+        class_ids: &[ClassId],
+        copy_count: usize,
+        watched: Option<&[RouterId]>,
+    ) -> Self {
         let (model, graph) = (&**simulation.model(), Graph::clone(&simulation.graph));
         let mut block = Block::new(model, &graph);
-        let lane_classes = class_ids.repeat(LANE_COUNT / class_ids.len());
+        let lane_classes = class_ids.repeat(copy_count);
         block.load_classes(model, &graph, simulation.classes(), &lane_classes);
         let tables = lane_classes.iter().map(|&class| Some(simulation.get_table(class).clone())).collect_vec();
         block.restore_tables(model, &graph, &tables);
@@ -70,6 +76,7 @@ impl<'a> Runner<'a> {
             watch,
             tester,
             planner,
+            records_reranked_routers: false,
             slots,
             failed_arcs: Vec::new(),
         }
@@ -81,13 +88,13 @@ impl<'a> Runner<'a> {
             match link {
                 None => {
                     let indexes = self.screen_failures(failures, indexes);
-                    self.run_group(failures, &indexes, &mut effects);
+                    self.run_group(failures, select_all_lanes(&indexes), &mut effects);
                 }
                 Some(link) => self.run_pairs(link, failures, &indexes, &mut effects),
             }
         }
         for (failure, effect) in failures.iter().zip(&mut effects) {
-            self.finish_effect(failure, effect);
+            self.finish_effect(failure, self.get_class_lanes(), effect);
         }
         BlockEffects { class_ids: self.block.classes()[..self.class_count].to_vec(), effects }
     }
@@ -98,7 +105,7 @@ impl<'a> Runner<'a> {
     /// worse than the bound, while every other router holds the bound, and so accepts only an offer that matters.
     fn screen_failures(&mut self, failures: &[&Failure], indexes: Vec<usize>) -> Vec<usize> {
         let Some(watch) = self.watch.take() else { return indexes };
-        let (network, class_lanes) = (self.model.network(), LaneMask::MAX >> (LANE_COUNT - self.class_count));
+        let (network, class_lanes) = (self.model.network(), self.get_class_lanes());
         let get_path_lanes = |graph: &Graph, router| watch.path_lanes[graph.get_node(router) as usize];
         let is_on_path = |&index: &usize| {
             failures[index].routers.iter().any(|&router| get_path_lanes(&self.graph, router) != 0)
@@ -116,7 +123,7 @@ impl<'a> Runner<'a> {
         }
         self.block.advance_snapshot(self.model);
         let mut effects = vec![Effect::default(); failures.len()];
-        self.run_group(failures, &screened, &mut effects);
+        self.run_group(failures, select_all_lanes(&screened), &mut effects);
         self.block.restore_snapshot(self.model);
         let changes_path = |change: &SlotChange| change.lanes & get_path_lanes(&self.graph, change.router) != 0;
         required.extend(screened.into_iter().filter(|&index| effects[index].changes.iter().any(changes_path)));
@@ -140,36 +147,58 @@ impl<'a> Runner<'a> {
     /// Runs the failures at `indexes`, which all have `link`, from the stable state without that link.
     fn run_pairs(&mut self, link: LinkId, failures: &[&Failure], indexes: &[usize], effects: &mut [Effect]) {
         let (first, mut first_effect) = (Failure { links: vec![link], routers: Vec::new() }, [Effect::default()]);
-        self.run_round(
+        self.enter_failures(
             &[&first],
             &[Task { failure_index: 0, lanes: self.block.used_lanes(), first_lane: 0 }],
             &mut first_effect,
         );
         first_effect[0].changes.sort_unstable_by_key(|change| change.router);
-        self.block.advance_snapshot(self.model);
         // They hold only for the ranks of the intact state.
-        self.relevant_lanes.fill(LaneMask::MAX >> (LANE_COUNT - self.class_count));
-        self.run_group(failures, indexes, effects);
-        self.block.restore_snapshot(self.model);
+        let class_lanes = self.get_class_lanes();
+        self.relevant_lanes.fill(class_lanes);
+        self.run_group(failures, select_all_lanes(indexes), effects);
+        self.leave_failures();
         indexes.iter().for_each(|&index| self.prepend_effect(&first_effect[0], &mut effects[index]));
     }
 
-    /// Runs the failures at `indexes` from the snapshot. A failure changes only the lanes that use one of its arcs.
-    fn run_group(&mut self, failures: &[&Failure], indexes: &[usize], effects: &mut [Effect]) {
-        let (network, copy_count) = (self.model.network(), LANE_COUNT / self.class_count);
+    /// Returns the lanes of the first copy of the classes.
+    pub(super) fn get_class_lanes(&self) -> LaneMask {
+        LaneMask::MAX >> (LANE_COUNT - self.class_count)
+    }
+
+    /// Runs `tasks`, whose lanes are disjoint. Until [`Self::leave_failures`], other failures add to theirs.
+    pub(super) fn enter_failures(&mut self, failures: &[&Failure], tasks: &[Task], effects: &mut [Effect]) {
+        self.run_round(failures, tasks, effects);
+        self.block.advance_snapshot(self.model);
+        self.block.set_failed_arcs(self.model, &mut self.graph, &self.failed_arcs);
+    }
+
+    pub(super) fn leave_failures(&mut self) {
+        self.block.set_failed_arcs(self.model, &mut self.graph, &[]);
+        self.block.restore_snapshot(self.model);
+    }
+
+    /// Runs the failure at each of `indexes` from the snapshot, in those of its lanes that use one of its arcs.
+    pub(super) fn run_group(
+        &mut self,
+        failures: &[&Failure],
+        indexes: impl Iterator<Item = (usize, LaneMask)>,
+        effects: &mut [Effect],
+    ) {
+        let (network, copy_count) = (self.model.network(), self.block.classes().len() / self.class_count);
         let (mut rounds, mut copied_tasks) = (Vec::new(), Vec::new());
-        for &failure_index in indexes {
+        for (failure_index, lanes) in indexes {
             let (mut task, mut first_node) = (Task { failure_index, lanes: 0, first_lane: 0 }, None);
             let used_arcs = failures[failure_index].list_arcs(network).filter(|&arc| {
                 let node = self.graph.get_node(network.get_receiver(arc));
-                let used_lanes = self.block.find_slot_lanes(self.model, node, self.slots[arc.index()]);
+                let used_lanes = lanes & self.block.find_slot_lanes(self.model, node, self.slots[arc.index()]);
                 task.lanes |= used_lanes & self.relevant_lanes[node as usize];
                 first_node = first_node.or((used_lanes != 0).then_some(node));
                 used_lanes != 0
             });
             let used_arcs = used_arcs.collect::<smallvec::SmallVec<[_; 16]>>().into_iter();
             if copy_count == 1 {
-                let lanes = self.planner.queue_large_lanes(task, used_arcs);
+                let lanes = self.planner.queue_large_lanes(task, used_arcs, |lanes| lanes);
                 rounds.extend((lanes != 0).then(|| vec![Task { lanes, ..task }]));
             } else if task.lanes != 0 {
                 copied_tasks.push(((self.planner.compute_sort_key(used_arcs), first_node), task));
@@ -212,6 +241,14 @@ impl<'a> Runner<'a> {
                 lanes &= !task.lanes;
             }
         });
+        if self.records_reranked_routers {
+            for ((node, lanes), task) in
+                self.block.list_changes().flat_map(|change| tasks.iter().map(move |task| (change, task)))
+            {
+                let entry = (self.graph.routers[node as usize], lanes & task.lanes);
+                effects[task.failure_index].reranked_routers.extend((entry.1 != 0).then_some(entry));
+            }
+        }
         let bundles = &self.graph.format.bundles;
         let arcs = self.block.list_changes().take_while(|_| !bundles.items.is_empty()).flat_map(|(node, lanes)| {
             bundles.list_adjacent_bits(network, self.graph.routers[node as usize]).map(move |bit| (bit, lanes))
@@ -245,8 +282,9 @@ impl<'a> Runner<'a> {
         effect.changes.retain(|change| change.lanes != 0);
     }
 
-    /// Sorts `effect`. A failed router has only been cut off so far, and now loses its originations too. A failed arc is no tie.
-    fn finish_effect(&self, failure: &Failure, effect: &mut Effect) {
+    /// Sorts `effect`, and limits it to `lanes`. A failed router has only been cut off so far, and now loses its originations
+    /// too. A failed arc is no tie.
+    pub(super) fn finish_effect(&self, failure: &Failure, lanes: LaneMask, effect: &mut Effect) {
         if !failure.routers.is_empty() {
             let routers = failure.routers.iter().copied().sorted_unstable().dedup().collect_vec();
             effect.changes.retain(|change| routers.binary_search(&change.router).is_err());
@@ -256,17 +294,21 @@ impl<'a> Runner<'a> {
                 lanes: !self.find_slot_lanes(router, PROHIBITED_SLOT),
             }));
         }
-        effect.changes.iter_mut().for_each(|change| change.lanes &= LaneMask::MAX >> (LANE_COUNT - self.class_count));
+        effect.changes.iter_mut().for_each(|change| change.lanes &= lanes);
         effect.changes.sort_by_key(|change| change.router);
         let bits = failure.list_arcs(self.model.network()).filter_map(|arc| self.graph.format.bundles.find_bit(arc));
-        effect.ties.splice(..0, bits.map(|bit| TieUpdate { bit, lanes: LaneMask::MAX, tied_lanes: 0 }));
+        effect.ties.splice(..0, bits.map(|bit| TieUpdate { bit, lanes, tied_lanes: 0 }));
         effect.ties.sort_by_key(|update| update.bit);
         if self.tester.is_some() {
-            let clear_router = |router: &RouterId| TieUpdate { bit: router.0, lanes: LaneMask::MAX, tied_lanes: 0 };
+            let clear_router = |router: &RouterId| TieUpdate { bit: router.0, lanes, tied_lanes: 0 };
             effect.discards.splice(..0, failure.routers.iter().map(clear_router));
             effect.discards.sort_by_key(|update| update.bit);
         }
     }
+}
+
+fn select_all_lanes(indexes: &[usize]) -> impl Iterator<Item = (usize, LaneMask)> {
+    indexes.iter().map(|&index| (index, LaneMask::MAX))
 }
 
 /// Appends each of `updates` to a list of the effect of each task that has some of its lanes.

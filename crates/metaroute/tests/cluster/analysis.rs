@@ -15,9 +15,10 @@ fn cluster_gives_the_same_output_as_files() {
     let events = cluster.write_file("events.txt", "router-crash r01-core0");
     cluster.run_json(0, &[&"inject", &events]);
     let prefixes = std::fs::read_to_string(cluster.network.path().join("prefixes.txt")).unwrap();
-    let cases: [(Arguments, Arguments); 3] = [
+    let cases: [(Arguments, Arguments); 4] = [
         (&[&"explain", &"r03-core0", &prefixes.lines().next().unwrap()], &[&"--policy", &deployed]),
         (&[&"sweep", &"--json"], &[&deployed]),
+        (&[&"sweep", &"--pairs=any", &"--worst=5", &"--json"], &[&deployed]),
         (&[&"diff", &proposed, &"--routers=region=r01"], &[&"--base", &deployed]),
     ];
     for (command, policy_arguments) in cases {

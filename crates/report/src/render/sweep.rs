@@ -15,6 +15,7 @@ pub fn render_sweep(report: &SweepReport, format: Format) -> String {
     let summary = Document::render(format, |document| {
         document.add_paragraph(&summarize_sweep(report));
         add_failures(document, report);
+        report.pair_search.iter().for_each(|search| add_worst_loads(document, &search.worst_loads));
     });
     summary + &render_assertions(&report.assertions, format)
 }
@@ -45,8 +46,15 @@ pub(super) fn summarize_sweep(report: &SweepReport) -> String {
             count_failures(|failure| failure.compare_traffic()[1] > 0)
         )
     });
+    let scope = match &report.pair_search {
+        Some(search) => format!(
+            "Searched {total}, and kept the worst {} for each kind of harm. Of the kept failures",
+            format_count(search.worst_count.into(), "pair")
+        ),
+        None => format!("Of {total}"),
+    };
     format!(
-        "Of {total}, {} lose routes{} and {} break an assertion.",
+        "{scope}, {} lose routes{} and {} break an assertion.",
         count_failures(|failure| failure.lost_count > 0),
         traffic.unwrap_or_default(),
         count_failures(|failure| !failure.broken_assertions.is_empty())
@@ -69,6 +77,20 @@ pub(super) fn add_failures(document: &mut Document, report: &SweepReport) {
     });
     let columns = [Left("failure"), Right("routes kept"), Right("violations prevented"), Left("traffic")];
     document.add_table(&add_row_count("Failures that the change makes better", better.len()), columns, rows);
+}
+
+fn add_worst_loads(document: &mut Document, loads: &[WorstLoad]) {
+    let rows = loads.iter().take(ROW_LIMIT).map(|WorstLoad { link, failure }| {
+        let utilization = link.utilization.map(|value| format!("{:.1}%", 100.0 * value)).unwrap_or_default();
+        [
+            format!("{} to {}", link.router, link.neighbor),
+            format!("{:.1}", link.load_mbps),
+            utilization,
+            failure.clone(),
+        ]
+    });
+    let columns = [Left("link"), Right("Mbit/s"), Right("utilization"), Left("pair")];
+    document.add_table(&add_row_count("Highest loads under any pair", loads.len()), columns, rows);
 }
 
 fn format_failure(failure: &FailureImpact) -> [String; 5] {

@@ -148,7 +148,12 @@ fn sweep_equals_walking_every_packet_after_each_failure() {
         configuration.add_named_destinations();
         let (network, policy) = (configuration.build_network(), configuration.build_policy());
         let query = SweepQuery { kinds: vec![FailureKind::Router], ..Default::default() };
-        let task = Task::Sweep { base: None, query, assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap() };
+        let task = Task::Sweep {
+            worst_pairs: None,
+            base: None,
+            query,
+            assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap(),
+        };
         let job = Job { policy: policy.clone(), task };
         // One thread reuses its buffers for all failures.
         let [report, parallel_report] = [1, 16].map(|thread_count| {

@@ -20,9 +20,13 @@ pub(crate) struct Arguments {
     /// With --network: compare with this inventory, which runs --base or else POLICY
     #[arg(long, value_name = "DIR", requires = "network")]
     base_network: Option<PathBuf>,
-    /// Fail each two of these links: those whose routers differ in COLUMN, or that have a value in links.csv
-    #[arg(long, value_name = "COLUMN[=VALUES]", num_args = 0..=1, default_missing_value = "region")]
+    /// Fail each two of these links: those whose routers differ in COLUMN, or that have a value in links.csv.
+    /// `any` combines each two failures of --failures [default: link,router,srlg]
+    #[arg(long, value_name = "any|COLUMN[=VALUES]", num_args = 0..=1, default_missing_value = "region")]
     pairs: Option<String>,
+    /// List only the N worst pairs for each kind of harm [default: all pairs of up to 1,000 failures, and else 100]
+    #[arg(long, value_name = "N", requires = "pairs", conflicts_with_all = ["base", "base_network"])]
+    worst: Option<u32>,
     /// The kinds of failure, separated by commas [default: all, or none with --pairs]
     #[arg(long, value_name = "KINDS", value_delimiter = ',')]
     #[arg(value_parser = build_kind_parser(FailureKind::ALL, FailureKind::as_str))]
@@ -42,7 +46,7 @@ impl Arguments {
         let policy = self.policy.as_deref().map(load_accepted_sources).transpose()?;
         let assertions = load_assertions(self.assertions.as_deref())?;
         let compare = self.base.is_some() || self.base_network.is_some();
-        let query = SweepQuery { kinds: self.failures, pairs: self.pairs, compare };
+        let query = SweepQuery { kinds: self.failures, pairs: self.pairs, worst: self.worst, compare };
         let report = match self.target.open_target(policy.as_ref())? {
             Target::Cluster(cluster) => {
                 let assertions = self.assertions.as_deref().map(read_text).transpose()?;
@@ -73,7 +77,7 @@ impl Arguments {
                 let base = base.map(|base| base.sources.clone().into()).or(compare.then(|| policy.clone()));
                 assertions
                     .validate((runner.network(), &policy), base.as_deref().map(|base| (&runner.base_network, base)))?;
-                let job = Job { policy, task: Task::Sweep { query, base, assertions } };
+                let job = Job { policy, task: Task::Sweep { query, base, assertions, worst_pairs: None } };
                 let JobReport::Sweep(report) = runner.run_job(&job, &progress_bar)? else {
                     unreachable!("a report has the kind of its job")
                 };

@@ -101,10 +101,12 @@ impl LocalRunner {
         progress_bar: &ProgressBar,
         mut consume: impl FnMut(JobOutput) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let policy = metaroute_policy::compile(&job.policy)?;
-        progress_bar.suspend(|| print_policy_warnings(&policy, self.network()));
+        if !matches!(job.task, Task::Sweep { worst_pairs: Some(_), .. }) {
+            let policy = metaroute_policy::compile(&job.policy)?;
+            progress_bar.suspend(|| print_policy_warnings(&policy, self.network()));
+        }
         let (executor, slices) = (Executor::new(), job.plan_slices(self.network(), 1));
-        progress_bar.set_length(slices.len() as u64);
+        progress_bar.set_length(progress_bar.position() + slices.len() as u64);
         let run_slice = |&slice: &_| {
             executor
                 .run_slice_against(&self.state, &self.base_network, job, slice, &Progress::default())
@@ -129,6 +131,9 @@ impl LocalRunner {
             }
             Ok(())
         })?;
-        Ok(merged.expect("a job has at least one slice").finish_against(job, self.network(), &self.base_network)?)
+        match merged.expect("a job has at least one slice").finish_against(job, self.network(), &self.base_network)? {
+            JobReport::NextTask(task) => self.run_job(&Job { policy: job.policy.clone(), task }, progress_bar),
+            report => Ok(report),
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Verdicts, loads and sweeps under `multipath` and under the rules that read selected routes, against an enumeration of all paths.
 
+mod pairs;
 mod paths;
 
 use super::{compare_states, converge_state, explain_packet};
@@ -305,10 +306,18 @@ fn sweeps_match_the_enumeration_of_each_failure() {
         let (network, base) = (changed.build_network(), (seed % 2 == 0).then(|| changed.build_policy()));
         changed.add_rule(rng);
         let policy = changed.build_policy();
-        let query =
-            SweepQuery { kinds: vec![FailureKind::Link, FailureKind::Router], pairs: None, compare: base.is_some() };
-        let task =
-            Task::Sweep { base: base.clone(), query, assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap() };
+        let query = SweepQuery {
+            kinds: vec![FailureKind::Link, FailureKind::Router],
+            pairs: None,
+            worst: None,
+            compare: base.is_some(),
+        };
+        let task = Task::Sweep {
+            worst_pairs: None,
+            base: base.clone(),
+            query,
+            assertions: Assertions::parse("intent.txt", ASSERTIONS).unwrap(),
+        };
         let JobReport::Sweep(report) = run_job(&network, &Job { policy: policy.clone(), task }, 2).unwrap() else {
             panic!("expected a sweep")
         };
