@@ -115,7 +115,8 @@ impl Leader {
         let mut standbys = Vec::from_iter(standbys.filter(|&id| self.is_free(id) && self.can_host(id)));
         let position = self.published.state.manifest.as_ref().map(|manifest| manifest.position);
         let is_lagging = |id| self.registry.get_status(id).is_none_or(|status| status.stored < position);
-        standbys.sort_by_cached_key(|&id| (!self.is_reliable(id), is_lagging(id)));
+        let was_replaced = |id| self.state.fleet.replacements.iter().any(|entry| entry.worker == NodeId::from(id));
+        standbys.sort_by_cached_key(|&id| (!self.is_reliable(id), was_replaced(id), is_lagging(id)));
         standbys
     }
 

@@ -166,6 +166,20 @@ fn a_new_leader_waits_for_a_whole_lease_and_a_dead_successor_is_replaced() {
 }
 
 #[test]
+fn a_new_leader_prefers_a_standby_that_has_never_been_replaced() {
+    let mut cluster = start_cluster();
+    cluster.kill_worker(WorkerId(2));
+    cluster.run_seconds(25);
+    cluster.start_worker(WorkerId(2));
+    cluster.depose_leader(Duration::ZERO);
+    cluster.elect_leader();
+    cluster.run_seconds(5);
+    cluster.kill_worker(WorkerId(3));
+    cluster.run_seconds(25);
+    assert_eq!(list_hosts(&cluster), [1, 6, 7, 4, 5]);
+}
+
+#[test]
 fn a_host_that_keeps_restarting_is_replaced_unless_most_hosts_do() {
     for (workers, expected) in [(&[2][..], [1, 6, 3, 4, 5]), (&[2, 3, 4], [1, 2, 3, 4, 5])] {
         let mut cluster = start_cluster();
