@@ -20,6 +20,8 @@ from faults.namespaces import find_namespace_error
 from faults.policies import DEFAULT_VARIANTS, Policies
 
 PRINTED_FINDING_COUNT = 10
+# A larger cluster has standbys and planes.
+WORKER_COUNTS = range(2, 33)
 
 
 def parse_count(text: str) -> int:
@@ -59,8 +61,8 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--policies requires at least 2 different files")
     if arguments.out and arguments.out.exists():
         parser.error(f"--out {arguments.out} already exists")
-    if arguments.workers < 2:
-        parser.error("--workers must be at least 2")
+    if arguments.workers not in WORKER_COUNTS:
+        parser.error(f"--workers must be from {WORKER_COUNTS[0]} to {WORKER_COUNTS[-1]}; use faults.remote for more")
     namespace_error = "--no-namespaces is set" if arguments.no_namespaces else find_namespace_error()
     arguments.no_namespaces = namespace_error is not None
     if namespace_error and PARTITIONS.keys() & set(arguments.kinds or []):

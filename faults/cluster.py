@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import resource
 import shutil
 import signal
@@ -118,7 +119,7 @@ class Cluster:
         subprocess.run(["cc", "-shared", "-fPIC", "-o", library, SLOW_FSYNC_SOURCE], check=True)
         self._environment["LD_PRELOAD"] = str(library)
 
-    def start_cluster(self, worker_count: int) -> None:
+    def start_cluster(self, worker_count: int, settings: Iterable[str] = ()) -> None:
         (self.directory / "logs").mkdir()
         if self._namespaces:
             self._namespaces.create_hub()
@@ -128,7 +129,10 @@ class Cluster:
         # Nodes with distinct addresses would each assume that they have all the cores.
         thread_count = max(1, 2 * len(os.sched_getaffinity(0)) // worker_count)
         config = self.config_path.read_text()
-        self.config_path.write_text(config.replace("[settings]\n", f"[settings]\nthread_count = {thread_count}\n"))
+        for setting in (f"thread_count = {thread_count}", *settings):
+            config = re.sub(rf"(?m)^{setting.partition('=')[0].strip()} = .*\n", "", config)
+            config = config.replace("[settings]\n", f"[settings]\n{setting}\n")
+        self.config_path.write_text(config)
         self.repair_faults()
 
     def configure_worker(self) -> str:

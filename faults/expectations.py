@@ -1,5 +1,6 @@
 """What a reply may contain, given the operations that precede or overlap it."""
 
+import dataclasses
 import itertools
 import math
 
@@ -136,6 +137,7 @@ def list_stable_intervals(history: History, operation: Operation) -> list[Interv
     """Returns the intervals of which `operation` must describe a stable state, or none if its state is unknown.
 
     While one worker returns, the leader answers `routes` and `explain` from the state with or without that worker.
+    If it was cut off, the leader may also reach it before its peers do, and show both sides.
     """
     if interval := history.find_converged_interval(operation):
         return [interval]
@@ -147,7 +149,8 @@ def list_stable_intervals(history: History, operation: Operation) -> list[Interv
             returning = {worker for component in repair.components for worker in component} - present
             is_repaired = not repair.faulty_nodes and repair.placement == outage.placement
             if is_repaired and len(returning) == 1 and not (outage.is_one_way or outage.is_partial):
-                return [outage, repair]
+                is_cut = len(outage.components) > 1 and outage.cut_pairs
+                return [outage, repair, *([dataclasses.replace(outage, isolated_workers=[])] if is_cut else [])]
     return []
 
 

@@ -45,6 +45,12 @@ class Interval:
     # Workers that run although they are marked as stopped or replaced, so that rollouts skip them.
     skipped_workers: list[str] = field(default_factory=list)
     full_disk_workers: list[str] = field(default_factory=list)
+    # The plane of each host, if there are several. `placement` then lists only some routers of each.
+    planes: dict[str, int] = field(default_factory=dict)
+    # The standbys that have taken over a shard.
+    successors: list[str] = field(default_factory=list)
+    # Whether a host is slow or keeps restarting, so that no state lasts.
+    has_degraded_host: bool = False
     is_one_way: bool = False
     # Whether some two nodes are cut from each other, but connected through others.
     is_partial: bool = False

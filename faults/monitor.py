@@ -54,7 +54,9 @@ class Monitor:
     def begin_interval(self, description: str, expects_convergence: bool = True) -> None:
         """Records the faults in force. With `expects_convergence`, waits until every component has converged."""
         start, faults = self._recorder.get_time(), self.cluster.get_fault_state()
-        interval = self._interval = create_interval(description, start, faults, self._network.links, self._placement)
+        interval = self._interval = create_interval(
+            description, start, faults, self._network.links, self._placement, {}
+        )
         interval.expects_convergence = expects_convergence
         self._history.intervals.append(interval)
         if interval.faulty_nodes:

@@ -67,6 +67,7 @@ class Network:
         self.origins = {(row["prefix"], row["router"]) for row in destinations}
         live_routers = [row["name"] for row in self._routers if row["name"] != self._crashed_router]
         self.sample_routers = generator.choices(live_routers, k=SAMPLE_ROUTER_COUNT)
+        self.router_names = {row["name"] for row in self._routers}
         self._link_variants = [link_rows, [dict(row) for row in link_rows]]
         for row in generator.choices(self._link_variants[1], k=SLOW_LINK_COUNT):
             row["delay_us"] = str(int(row["delay_us"]) + SLOW_LINK_EXTRA_DELAY)

@@ -3,7 +3,6 @@
 import hashlib
 import json
 import re
-from collections.abc import Iterable
 
 from faults.history import Json
 from faults.network import Network, parse_event_serial
@@ -22,8 +21,16 @@ def hash_routes(rows: list[Json]) -> str:
     return hash_text("\n".join(sorted(",".join(row[column] for column in columns) for row in rows)))
 
 
-def hash_routers(routers: Iterable[str]) -> str:
-    return hash_text("\n".join(sorted(set(routers))))
+def summarize_tables(rows: list[Json], network: Network) -> dict[str, Json]:
+    """Returns the hash of the rows of each sample prefix, and the routers that have none."""
+    tables = {prefix: [row for row in rows if row["prefix"] == prefix] for prefix in network.sample_prefixes}
+    return {
+        prefix: {
+            "hash": hash_routes(table),
+            "absent_routers": sorted(network.router_names.difference(row["router"] for row in table)),
+        }
+        for prefix, table in tables.items()
+    }
 
 
 def find_path_errors(rows: list[Json], origins: set[tuple[str, str]]) -> list[str]:
@@ -75,6 +82,8 @@ def summarize_reply(reply: Json, network: Network, policies: Policies) -> Json:
         summary["diff"] = {key: value for key, value in reply["diff"].items() if key.endswith("_count")}
     if "outage" in reply:
         summary["outage"] = {key: reply["outage"][key] for key in ("workers", "partitions")}
+    if fleet := summary.pop("fleet", None):
+        summary["replacements"] = fleet["replacements"]
     if "nodes" in reply:
         keys = ("id", "state", "is_leader", "version", "error")
         summary["nodes"] = [{key: node.get(key) for key in keys} for node in reply["nodes"]]
@@ -92,7 +101,7 @@ def summarize_reply(reply: Json, network: Network, policies: Policies) -> Json:
         rows = summary.pop("routes")
         summary["row_count"] = len(rows)
         summary["routes_hash"] = hash_routes(rows)
-        summary["routers_hash"] = hash_routers(row["router"] for row in rows)
+        summary["tables"] = summarize_tables(rows, network)
         summary["route_versions"] = sorted({row["version"] for row in rows})
         summary["path_errors"] = find_path_errors(rows, network.origins)[:5]
     return summary

@@ -1,5 +1,6 @@
 """Derives the expected topology of the running network from the faults in force."""
 
+import itertools
 from collections.abc import Iterable
 
 from faults.cluster import CONTROLLERS, FaultState
@@ -9,7 +10,7 @@ from faults.history import Interval
 def find_components(nodes: set[str], edges: set[tuple[str, str]]) -> list[list[str]]:
     components = {node: {node} for node in nodes}
     for first, second in edges:
-        if first in nodes and second in nodes:
+        if first in nodes and second in nodes and second not in components[first]:
             merged = components[first] | components[second]
             components.update(dict.fromkeys(merged, merged))
     return sorted(sorted(component) for node, component in components.items() if node == min(component))
@@ -25,10 +26,19 @@ def invert_placement(placement: dict[str, list[str]]) -> dict[str, str]:
 
 
 def create_interval(
-    description: str, start: float, faults: FaultState, links: list[tuple[str, str]], placement: dict[str, list[str]]
+    description: str,
+    start: float,
+    faults: FaultState,
+    links: list[tuple[str, str]],
+    placement: dict[str, list[str]],
+    planes: dict[str, int],
 ) -> Interval:
     owners, workers, nodes = invert_placement(placement), faults.workers, faults.workers.union(CONTROLLERS)
-    sessions = {(owners[router], owners[neighbor]) for router, neighbor in links} - faults.cut_pairs
+    # Sessions between planes connect the hosts on one side of a partition.
+    pairs = (
+        itertools.product(workers, workers) if planes else ((owners[router], owners[peer]) for router, peer in links)
+    )
+    sessions = set(pairs) - faults.cut_pairs
     running = nodes - faults.down_nodes
     # A worker with a full disk stops serving at the next change, and the clients make changes continuously.
     serving = running - faults.full_disk_nodes
@@ -46,6 +56,7 @@ def create_interval(
         isolated_workers=sorted(workers - controlled - (faults.stopped_workers - running)),
         skipped_workers=sorted((faults.stopped_workers & running) | faults.replaced_workers),
         full_disk_workers=sorted(workers & faults.full_disk_nodes),
+        planes=planes,
         is_one_way=faults.is_cut_one_way,
         is_partial=any(side.issuperset(pair) for side in sides for pair in faults.cut_pairs),
         is_available=has_quorum(healthy) and bool(healthy & workers),

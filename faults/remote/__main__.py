@@ -16,14 +16,14 @@ from pathlib import Path
 
 from faults.checks.availability import find_false_suspicions
 from faults.client import Client
-from faults.cluster import CONTROLLERS, Cluster, FaultState
+from faults.cluster import Cluster
 from faults.history import History, Json, Recorder, read_history_file
 from faults.network import Network
 from faults.policies import Policies
 from faults.remote.checks import find_convergence_time, find_violations
+from faults.remote.hosts import create_intervals, describe_topology, list_replacements, name_shards
 from faults.remote.load import Workload, list_accepted_changes, run_load
 from faults.remote.samples import Sampler, get_state_key
-from faults.topology import create_interval
 
 PRINTED_CHARACTER_COUNT = 600
 
@@ -38,12 +38,11 @@ def record_clients(arguments: argparse.Namespace) -> int:
     status = client.run_command("status", {})[1]
     if "error" in status:
         sys.exit(f"status failed: {status['error']}")
-    placement = {node["id"]: node["routers"] for node in status["nodes"] if node["role"] == "worker"}
-    if not all(map(placement.get, arguments.observers)):
+    topology: Json = describe_topology(status) | {"links": network.links, "observers": arguments.observers}
+    if not all(map(topology["placement"].get, arguments.observers)):
         sys.exit(f"each of --observers {arguments.observers} must be a worker that hosts routers")
-    topology = {"placement": placement, "links": network.links, "observers": arguments.observers}
     (arguments.directory / "topology.json").write_text(json.dumps(topology))
-    sampler, stop = Sampler(client, workload, placement), threading.Event()
+    sampler, stop = Sampler(client, workload, topology), threading.Event()
 
     def record_newest_content() -> None:
         with tempfile.TemporaryDirectory() as directory:
@@ -74,20 +73,15 @@ def record_clients(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def add_intervals(history: History, faults: list[Json], topology: Json) -> None:
-    """The times of `faults` are relative to the start of `history`."""
-    workers = set(topology["placement"])
-    nodes = workers.union(CONTROLLERS)
-    ends = [*(fault["start"] for fault in faults[1:]), max(operation.end for operation in history.operations)]
-    for fault, end in zip(faults, ends, strict=True):
-        side, down_nodes = set(fault.get("side", [])), set(fault.get("down", []))
-        if unknown_nodes := (side | down_nodes) - nodes:
-            sys.exit(f"the fault {fault['description']!r} names unknown nodes: {sorted(unknown_nodes)}")
-        cut_pairs = {*itertools.product(side, nodes - side), *itertools.product(nodes - side, side)}
-        state = FaultState(workers, down_nodes, cut_pairs)
-        interval = create_interval(fault["description"], fault["end"], state, topology["links"], topology["placement"])
-        interval.end = end
-        interval.converged_at = find_convergence_time(history, interval, topology["observers"])
+def add_intervals(history: History, faults: list[Json], topology: Json, origin: float) -> None:
+    """The times of `faults` are relative to `origin`, the Unix time at which `history` starts."""
+    replacements = [entry | {"start": entry["start"] - origin} for entry in list_replacements(history)]
+    for audit in history.select_results("audit"):
+        audit.reply["workers"] = name_shards(audit.reply["workers"], replacements)
+    end = max(operation.end for operation in history.operations)
+    for interval in create_intervals(faults, replacements, topology, end):
+        if not interval.has_degraded_host:
+            interval.converged_at = find_convergence_time(history, interval, topology["observers"])
         history.intervals.append(interval)
 
 
@@ -107,14 +101,17 @@ def check_record(arguments: argparse.Namespace) -> int:
     faults: list[Json] = [{"description": "no fault", "start": first_audit_start, "end": first_audit_start}]
     for fault in map(json.loads, arguments.fault_log.read_text().splitlines()):
         faults.append(fault | {"start": fault["start"] - origin, "end": fault["end"] - origin})
-    add_intervals(history, faults, json.loads((arguments.directory / "topology.json").read_text()))
+    try:
+        add_intervals(history, faults, json.loads((arguments.directory / "topology.json").read_text()), origin)
+    except ValueError as error:
+        sys.exit(str(error))
     violations, false_suspicions = find_violations(history), find_false_suspicions(history)
     for label, findings in (("VIOLATION", violations), ("FALSE SUSPICION", false_suspicions)):
         for finding in findings:
             print(f"{label}: {finding[:PRINTED_CHARACTER_COUNT]}")
-    for fault, interval in zip(faults[1:], history.intervals[1:], strict=True):
+    for previous, interval in itertools.pairwise(history.intervals):
         if interval.converged_at is not None:
-            print(f"reconvergence after {interval}: {interval.converged_at - fault['start']:.1f} s")
+            print(f"reconvergence after {interval}: {interval.converged_at - previous.end:.1f} s")
     for command in ("verify", "rollout"):
         print_waits(history, command)
     print(f"requests: {sum('timeout' in operation.request for operation in history.operations)}")

@@ -14,7 +14,9 @@ from faults.expectations import (
     map_versions_to_serials,
 )
 from faults.history import History, Interval, Json, Operation
+from faults.injectors import REPLACEMENT_SECONDS
 from faults.remote.conflicts import predict_conflict
+from faults.remote.hosts import is_replaceable
 from faults.remote.load import NO_EDIT_REASON, is_refused_for_assertion, list_accepted_changes
 from faults.remote.samples import get_state_key
 from faults.remote.sources import EFFECT_CONFLICT_PATTERN, can_conflict, can_have_conflicting_effects
@@ -59,14 +61,52 @@ def check_digests(history: History, _oracle: object) -> Iterator[str]:
                 yield f"{operation}: {state} differs from {expected} of {source}"
 
 
+def has_both_sides(interval: Interval, workers: list[str]) -> bool:
+    return (
+        bool(interval.cut_pairs) and len(interval.components) > 1 and len(workers) == sum(map(len, interval.components))
+    )
+
+
 def list_state_keys(history: History, read: Operation) -> set[str]:
-    """Returns the keys of the states that the route table of `read` may describe. Standby workers affect no route."""
+    """Returns the keys of the states that the route table of `read` may describe."""
     return {
-        str([version, [worker for worker in workers if interval.placement[worker]]])
+        str([version, ["cut", *min(interval.components, key=len)] if has_both_sides(interval, workers) else workers])
         for version in read.reply["route_versions"]
         for interval in list_stable_intervals(history, read)
         for workers in list_worker_sets(read, interval)
     }
+
+
+def is_absence_explained(absent_routers: set[str], interval: Interval, workers: list[str]) -> bool:
+    """Whether some plane lacks exactly `absent_routers` without the other hosts, as far as the placement lists them."""
+    for plane in set(interval.planes.values()):
+        hosts = [host for host, index in interval.planes.items() if index == plane]
+        routers = ((host, router) for host in hosts for router in interval.placement[host])
+        is_possible = not absent_routers or not set(hosts) <= set(workers)
+        if is_possible and all((router in absent_routers) != (host in workers) for host, router in routers):
+            return True
+    return False
+
+
+def check_plane_tables(history: History) -> Iterator[str]:
+    """The table of each prefix lacks the routers of one plane's absent hosts, and is the stable state without them."""
+    hashes: dict[str, str] = {}
+    for sample in history.select_results("simulate"):
+        version, source = sample.request["key"]
+        for prefix, table in sample.reply["tables"].items() if isinstance(source, list) else []:
+            hashes[str([version, prefix, table["absent_routers"]])] = table["hash"]
+    for read in history.select_results("routes"):
+        intervals = list_stable_intervals(history, read)
+        states = [(interval, workers) for interval in intervals for workers in list_worker_sets(read, interval)]
+        # The placement does not list the links between two sides.
+        is_known = states and not any(has_both_sides(*state) for state in states)
+        for prefix, table in read.reply["tables"].items() if is_known else []:
+            absent_routers = table["absent_routers"]
+            if not any(is_absence_explained(set(absent_routers), *state) for state in states):
+                yield f"{read}: no fault explains the {len(absent_routers)} routers without a row for {prefix}"
+            for version in read.reply["route_versions"]:
+                if hashes.setdefault(str([version, prefix, absent_routers]), table["hash"]) != table["hash"]:
+                    yield f"{read}: the table of {prefix} is not the stable state without {len(absent_routers)} routers"
 
 
 def check_route_tables(history: History, _oracle: object) -> Iterator[str]:
@@ -74,6 +114,9 @@ def check_route_tables(history: History, _oracle: object) -> Iterator[str]:
 
     A read that has several possible states must equal one whose table is known.
     """
+    if history.intervals[0].planes:
+        yield from check_plane_tables(history)
+        return
     hashes = {str(sample.request["key"]): sample.reply["routes_hash"] for sample in history.select_results("simulate")}
     reads = [(list_state_keys(history, read), read) for read in history.select_results("routes")]
     # The reads that have one possible state come first, so that they define the states of the others.
@@ -123,6 +166,13 @@ def check_completion(history: History, _oracle: object) -> Iterator[str]:
         is_unfinished = is_committed or "error" in operation.reply
         if is_unfinished and not is_blocked_by_outage(history, operation.start, operation.end):
             yield f"{operation}: no outage explains the reply: {operation.reply.get('error', 'committed')}"
+
+
+def check_replacements(history: History, _oracle: object) -> Iterator[str]:
+    """A replacement ends an interval, so a long one that lacks a single host has had none."""
+    for interval in history.intervals:
+        if is_replaceable(interval) and interval.end - interval.start > REPLACEMENT_SECONDS:
+            yield f"{interval}: no standby replaced {interval.isolated_workers[0]} in {REPLACEMENT_SECONDS} s"
 
 
 def map_serials_to_spans(history: History) -> dict[int, list[Json]]:
@@ -194,6 +244,7 @@ CHECKERS: dict[str, Callable[[History, None], Iterator[str]]] = {
     "verdicts": check_verdicts,
     "accepted changes": check_accepted_changes,
     "completion": check_completion,
+    "replacements": check_replacements,
     "convergence time": routes.check_convergence_time,
     "loops and stale paths": routes.check_loops_and_stale_paths,
     "unmixed versions": routes.check_unmixed_versions,

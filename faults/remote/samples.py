@@ -1,5 +1,6 @@
 """Computes the expected results of as many replies as the time allows, since one simulation can take a minute."""
 
+import dataclasses
 import itertools
 import json
 import shutil
@@ -9,31 +10,38 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from faults.client import Client
 from faults.expectations import STATE_FIELDS, list_running_states
 from faults.history import Json, Operation
 from faults.network import read_rows
+from faults.remote.hosts import list_replacements, name_shards
 from faults.remote.load import OVERRIDES, Workload, is_refused_for_assertion, list_accepted_changes
 from faults.remote.sources import compute_edit, list_changed_spans, merge_edit
-from faults.replies import hash_routers, hash_routes
+from faults.replies import hash_routes, hash_text, summarize_tables
 
 
-def get_state_key(operation: Operation) -> list[object]:
+def get_state_key(operation: Operation) -> list[Any]:
     """Returns what determines the routes in the reply of an audit or a dry run."""
     if operation.command in ("verify", "rollout"):
         return [operation.reply["base_version"], operation.request["edit"]]
     return [operation.reply["version"], sorted(operation.reply["workers"])]
 
 
+def format_crashes(routers: list[str]) -> list[str]:
+    return [f"router-crash {router}" for router in routers]
+
+
 class Sampler:
     """Records its results as the operations `simulate`, `simulate --gate`, `edit` and `version content`."""
 
-    def __init__(self, client: Client, workload: Workload, placement: dict[str, list[str]]) -> None:
+    def __init__(self, client: Client, workload: Workload, topology: Json) -> None:
         self._client = client
         self._history = client.recorder.history
         self._workload = workload
-        self._placement = placement
+        self._placement: dict[str, list[str]] = topology["placement"]
+        self._has_planes = bool(topology["planes"])
         self._samples: list[Operation] = []
 
     def run_until_stopped(self, stop: threading.Event) -> None:
@@ -54,9 +62,9 @@ class Sampler:
 
     def simulate_required_states(self) -> None:
         """Simulates what no other reply can confirm: route tables around an outage, and refusals for an assertion."""
-        for version, workers in self._list_outage_states():
-            if all(sample.request["key"] != [version, workers] for sample in self._history.select_results("simulate")):
-                self._simulate_running_state(version, workers)
+        for key, events in self._list_outage_states():
+            if all(sample.request["key"] != key for sample in self._history.select_results("simulate")):
+                self._simulate_running_state(key, events)
         for change in self._history.select_results("verify", "rollout"):
             if is_refused_for_assertion(change.reply):
                 self._simulate_gate(change)
@@ -79,9 +87,10 @@ class Sampler:
         """Prefers an audit of a new set of workers, and otherwise alternates between recoveries and verdicts."""
         sampled_workers = [sample.reply.get("workers") for sample in self._samples]
         sampled_keys = list(map(get_state_key, self._samples))
-        audits = [audit for audit in self._history.select_results("audit") if list_running_states(audit)]
+        audits = self._list_audits()
         for audit in audits:
-            if audit.reply["workers"] not in sampled_workers:
+            # With planes, an incomplete state is that of no one network.
+            if audit.reply["workers"] not in sampled_workers and (audit.reply["is_complete"] or not self._has_planes):
                 return audit
         if self._samples and self._samples[-1].command == "verify":
             for previous, audit in itertools.pairwise(audits):
@@ -91,39 +100,54 @@ class Sampler:
         verdicts = reversed(self._history.select_results("verify"))
         return next((verify for verify in verdicts if verify.reply["phases"] and verify not in self._samples), None)
 
-    def _list_outage_states(self) -> Iterator[tuple[int, list[str]]]:
-        """Yields the version and workers of each route table that lacks a worker, or that began while an audit did."""
-        all_workers = sorted(worker for worker, routers in self._placement.items() if routers)
-        audits = self._history.select_operations("audit")
-        worker_sets = {frozenset(all_workers).intersection(audit.reply.get("workers", [])) for audit in audits}
-        workers_by_hash = {
-            hash_routers(router for worker in workers for router in self._placement[worker]): sorted(workers)
-            for workers in worker_sets
-        }
+    def _list_audits(self) -> list[Operation]:
+        """Lists the converged audits with the names of shards. One waits until `status` has reported its successors."""
+        replacements, audits = list_replacements(self._history), []
+        for audit in filter(list_running_states, self._history.select_results("audit")):
+            shards = name_shards(audit.reply["workers"], replacements)
+            if all(map(self._placement.get, shards)):
+                audits.append(dataclasses.replace(audit, reply=audit.reply | {"workers": shards}))
+        return audits
+
+    def _list_absent_routers(self, shards: list[str]) -> list[str]:
+        return sorted(router for shard in self._placement.keys() - shards for router in self._placement[shard])
+
+    def _list_outage_states(self) -> Iterator[tuple[list[Any], list[str]]]:
+        """Yields the key and events of each route table that lacks some routers, or that began while an audit did."""
+        audits = self._list_audits()
+        worker_sets = {tuple(audit.reply["workers"]) for audit in audits}
+        workers_by_routers = {tuple(self._list_absent_routers(list(workers))): list(workers) for workers in worker_sets}
         for read in self._history.select_results("routes"):
-            workers = workers_by_hash.get(read.reply["routers_hash"])
             last_audits = {audit.request["node"]: audit.reply for audit in audits if audit.end <= read.start}
-            if workers and not (
-                workers == all_workers and all(last.get("is_complete") for last in last_audits.values())
-            ):
-                yield read.reply["route_versions"][0], workers
+            sides = [last["workers"] for last in last_audits.values() if not last["is_complete"]]
+            for version, table in itertools.product(read.reply["route_versions"], read.reply["tables"].values()):
+                absent_routers = table["absent_routers"]
+                if self._has_planes and absent_routers:
+                    yield [version, ["without", hash_text(str(absent_routers))]], format_crashes(absent_routers)
+                elif (workers := workers_by_routers.get(tuple(absent_routers))) and (absent_routers or sides):
+                    yield [version, workers], format_crashes(absent_routers)
+                if sides and not absent_routers and not self._has_planes:
+                    yield [version, ["cut", *min(sides, key=len)]], self._format_cut(min(sides, key=len))
+
+    def _format_cut(self, shards: list[str]) -> list[str]:
+        others, links = set(self._list_absent_routers(shards)), self._client.network.links
+        return [f"link-down {router} {peer}" for router, peer in links if (router in others) != (peer in others)]
 
     def _simulate_sample(self, operation: Operation) -> None:
         if operation.command != "verify":
-            self._simulate_running_state(operation.reply["version"], sorted(operation.reply["workers"]))
+            absent_routers = self._list_absent_routers(operation.reply["workers"])
+            self._simulate_running_state(get_state_key(operation), format_crashes(absent_routers))
             return
         with tempfile.TemporaryDirectory() as name:
             self.record_content(operation.reply["base_version"], directory := Path(name))
             if merge_edit(self._workload.policy.parent, self._workload.edits[operation.request["serial"]], directory):
                 self._record_state(get_state_key(operation), directory)
 
-    def _simulate_running_state(self, version: int, workers: list[str]) -> None:
+    def _simulate_running_state(self, key: list[Any], events: list[str]) -> None:
         with tempfile.TemporaryDirectory() as name:
-            self.record_content(version, directory := Path(name))
-            absent_workers = self._placement.keys() - set(workers)
-            crashes = (f"router-crash {router}\n" for node in absent_workers for router in self._placement[node])
-            (directory / "events.txt").write_text("".join(crashes))
-            self._record_state([version, workers], directory, "--events", directory / "events.txt")
+            self.record_content(key[0], directory := Path(name))
+            (directory / "events.txt").write_text("\n".join(events))
+            self._record_state(key, directory, "--events", directory / "events.txt")
 
     def _simulate_gate(self, change: Operation) -> None:
         """If Git cannot merge the edit of `change`, compares a refused one with version 1, and skips a passed one."""
@@ -153,7 +177,8 @@ class Sampler:
         arguments += ("--prefixes", directory / ".prefixes", "--routes-out", directory / ".routes.csv")
         phase = self._run_simulation(directory, *arguments)["phases"][-1]
         state = {field: phase[field] for field in STATE_FIELDS}
-        state["routes_hash"] = hash_routes(list(read_rows(directory / ".routes.csv")))
+        rows = read_rows(directory / ".routes.csv")
+        state |= {"routes_hash": hash_routes(rows), "tables": summarize_tables(rows, self._client.network)}
         self._record_result("simulate", {"key": key}, state)
 
     def _run_simulation(self, directory: Path, *arguments: object) -> Json:

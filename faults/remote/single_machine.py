@@ -16,12 +16,12 @@ from faults.checks.routes import CONVERGENCE_LIMIT_SECONDS
 from faults.client import Client
 from faults.cluster import Cluster
 from faults.expectations import list_running_states
-from faults.history import Operation, Recorder
+from faults.history import Json, Operation, Recorder
 from faults.namespaces import Namespaces, find_namespace_error
 from faults.network import Network
 from faults.policies import Policies
+from faults.remote.hosts import create_intervals, describe_topology, is_replaceable, list_replacements, name_shards
 from faults.remote.load import OVERRIDES
-from faults.topology import create_interval
 
 # A fault follows the start of a burst by this long, so that verdicts and rollouts are in progress.
 BURST_LEAD_SECONDS = 3
@@ -38,12 +38,14 @@ class FaultSequence:
     """Its own commands have the default timeout. `failures` lists those that did not succeed."""
 
     def __init__(self, client: Client) -> None:
-        self.observers = [client.cluster.workers[0], client.cluster.workers[-1]]
+        self.observers: list[str] = []
         self.record_directory = client.cluster.directory / "record"
         self.fault_log = client.cluster.directory / "faults.jsonl"
         self.failures: list[str] = []
         self._client = client
         self._cluster = client.cluster
+        self._hosts: list[str] = []
+        self._faults: list[Json] = [{"start": 0, "end": 0, "description": "no fault"}]
 
     def deploy_workload(self, policy: Path, network: Path, assertions: Path) -> None:
         self._wait_for_nodes()
@@ -56,6 +58,9 @@ class FaultSequence:
             if operation.exit_status != 0:
                 sys.exit(f"{operation} failed: {operation.reply}")
         self._read_routes()
+        placement = describe_topology(self._client.run_command("status", {})[1])["placement"]
+        self._hosts = list(filter(placement.get, self._cluster.workers))
+        self.observers = [self._hosts[0], self._hosts[-1]]
 
     def inject_faults(self, recorder: subprocess.Popen[bytes]) -> None:
         cluster, history_path = self._cluster, self.record_directory / "history.jsonl"
@@ -63,8 +68,10 @@ class FaultSequence:
             if recorder.poll() is not None:
                 sys.exit(f"`record` exited with status {recorder.returncode}")
             time.sleep(1)
-        paused_worker, lost_worker = cluster.workers[1:3]
-        minority = cluster.workers[: max(1, len(cluster.workers) // MINORITY_DIVISOR)]
+        paused_worker, lost_worker = self._hosts[-3:-1]
+        # Standbys would replace up to two hosts.
+        min_count = 1 if self._hosts == cluster.workers else 3
+        minority = self._hosts[: max(min_count, len(self._hosts) // MINORITY_DIVISOR)]
 
         def lose_worker(_leader: str) -> None:
             cluster.power_off_nodes(lost_worker)
@@ -95,30 +102,36 @@ class FaultSequence:
         state = self._cluster.get_fault_state()
         side = sorted(node for node, peer in state.cut_pairs if peer == self.observers[-1])
         entry = {"start": start, "end": time.time(), "description": description, "down": sorted(state.down_nodes)}
+        self._faults.append(entry | {"side": side})
         with self.fault_log.open("a") as file:
-            file.write(json.dumps(entry | {"side": side}) + "\n")
+            file.write(json.dumps(self._faults[-1]) + "\n")
         print(f"{description}, at {self._client.recorder.get_time():.0f} s", flush=True)
         self._wait_for_recovery()
 
     def _wait_for_recovery(self) -> None:
-        placement = json.loads((self.record_directory / "topology.json").read_text())["placement"]
-        interval = create_interval("", 0, self._cluster.get_fault_state(), self._client.network.links, placement)
-        components = {node: workers for workers in interval.components for node in self.observers if node in workers}
-        with ThreadPoolExecutor() as pool:
-            list(pool.map(self._wait_for_audit, components, components.values()))
-        if components:
+        """Waits for a correct audit of each observer that runs, and for the replacement of a single lost host."""
+        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+        topology = json.loads((self.record_directory / "topology.json").read_text())
+        while time.monotonic() < deadline:
+            replacements = list_replacements(self._client.recorder.history)
+            *_, interval = create_intervals(self._faults, replacements, topology, math.inf)
+            sides = {node: workers for workers in interval.components for node in self.observers if node in workers}
+            with ThreadPoolExecutor() as pool:
+                audits = list(pool.map(lambda node: self._client.run_command("audit", {"node": node})[0], sides))
+            if not is_replaceable(interval) and all(
+                list_running_states(audit) and name_shards(audit.reply["workers"], replacements) == workers
+                for audit, workers in zip(audits, sides.values(), strict=True)
+            ):
+                for audit in audits:
+                    print_operation(audit)
+                break
+            time.sleep(1)
+            self._client.run_command("status", {}, timeout=3)
+        else:
+            self.failures.append(f"the audits did not cover {sides} in {RECOVERY_TIMEOUT_SECONDS} s")
+        if sides:
             self._read_routes()
         time.sleep(STABLE_SECONDS)
-
-    def _wait_for_audit(self, observer: str, component: list[str]) -> None:
-        deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-        while time.monotonic() < deadline:
-            audit = self._client.run_command("audit", {"node": observer})[0]
-            if list_running_states(audit) and sorted(audit.reply["workers"]) == component:
-                print_operation(audit)
-                return
-            time.sleep(1)
-        self.failures.append(f"no audit of {observer} covered {component} in {RECOVERY_TIMEOUT_SECONDS} s")
 
     def _wait_for_nodes(self) -> str:
         """Returns the leader once every node is `up`."""
@@ -145,7 +158,7 @@ def print_operation(operation: Operation) -> None:
 
 def run_test(arguments: argparse.Namespace, cluster: Cluster, namespaces: Namespaces) -> int:
     network = Network(arguments.network, seed=1)
-    cluster.start_cluster(arguments.workers)
+    cluster.start_cluster(arguments.workers, arguments.setting)
     sequence = FaultSequence(Client(cluster, network, Policies([]), Recorder(cluster.directory / "driver.jsonl")))
     sequence.deploy_workload(arguments.policy, arguments.network, arguments.assertions)
     program = [sys.executable, "-m", "faults.remote"]
@@ -176,6 +189,7 @@ def main() -> int:
     parser.add_argument("--assertions", type=Path, required=True)
     parser.add_argument("--edits", type=Path, required=True, help="has 121 or more edited copies of that directory")
     parser.add_argument("--workers", type=int, default=32)
+    parser.add_argument("--setting", action="append", default=[], help="for cluster.toml, such as `plane_count=2`")
     parser.add_argument("--gate-seconds", type=float, default=math.inf, help="limits the simulations of accepted edits")
     arguments = parser.parse_args()
     if arguments.workers < MIN_WORKER_COUNT:

@@ -5,8 +5,9 @@ import unittest
 from pathlib import Path
 from typing import ClassVar
 
-from faults.history import History, Interval, Operation
+from faults.history import History, Interval, Json, Operation
 from faults.remote import checks
+from faults.remote.hosts import create_intervals, name_shards
 from faults.remote.sources import can_conflict, compute_edit, list_changed_spans
 from faults.tests.fixtures import PLACEMENT, WORKERS, HistoryTest, create_phase
 
@@ -41,6 +42,16 @@ class RemoteTest(HistoryTest):
         self.add_operation("simulate", 250, {"routes_hash": "0"}, key=[2, ["worker-1"]])
         self.assertEqual(list(checks.check_route_tables(self.history, None)), [])
 
+    def test_both_sides_only_while_a_partition_heals(self) -> None:
+        self.partition.cut_pairs = [WORKERS]
+        self.history.intervals.append(Interval("heal", 200, PLACEMENT, [WORKERS], converged_at=210))
+        self.add_operation("simulate", 250, {"routes_hash": "both"}, key=[2, ["cut", "worker-1"]])
+        self.add_operation("simulate", 250, {"routes_hash": "one"}, key=[2, ["worker-1"]])
+        read = self.add_operation("routes", 201, self.routes.reply | {"routes_hash": "both"})
+        for start, violation_count in ((201, 0), (100, 1), (220, 1)):
+            read.start, read.end = start, start + 1
+            self.assertEqual(len(list(checks.check_route_tables(self.history, None))), violation_count)
+
     def test_lost_edit(self) -> None:
         for serial, records in enumerate([[], [["main.mr", "deny true"]]]):
             self.add_operation("edit", 50, {"records": records}, serial=serial)
@@ -57,6 +68,62 @@ class RemoteTest(HistoryTest):
         self.assertIsNone(checks.find_convergence_time(self.history, self.partition, ["worker-2"]))
         self.add_operation("audit", 42, create_phase(2, 1, ["worker-2"]), node="worker-2")
         self.assertEqual(checks.find_convergence_time(self.history, self.partition, ["worker-2"]), 43)
+
+
+class PlaneTest(HistoryTest):
+    def setUp(self) -> None:
+        """Worker 2 is cut off. It shares a plane with worker 1, and worker 3 has the other plane."""
+        super().setUp()
+        for interval in self.history.intervals:
+            interval.placement = PLACEMENT | {"worker-3": ["c"]}
+            interval.planes = {"worker-1": 0, "worker-2": 0, "worker-3": 1}
+            interval.components[0] = [*interval.components[0], "worker-3"]
+        self.table: Json = {"hash": "1", "absent_routers": ["b", "d"]}
+        self.history.operations = []
+        self.read = self.add_operation("routes", 40, {"route_versions": [2], "tables": {"p": self.table}})
+        self.add_operation("simulate", 50, {"tables": {"p": dict(self.table)}}, key=[2, ["without", "b d"]])
+        self.assert_violations("")
+
+    def assert_violations(self, pattern: str) -> None:
+        self.assertRegex("".join(checks.check_route_tables(self.history, None)), pattern or "^$")
+
+    def test_wrong_table(self) -> None:
+        self.table["hash"] = "0"
+        self.assert_violations("not the stable state")
+
+    def test_absent_routers_are_those_of_a_lost_host(self) -> None:
+        for absent_routers, pattern in (([], ""), (["a", "b"], "no fault"), (["d"], "no fault"), (["c"], "no fault")):
+            self.table["absent_routers"] = absent_routers
+            self.assert_violations(pattern)
+
+    def test_absent_routers_without_a_fault(self) -> None:
+        self.read.start, self.read.end = 10, 11
+        self.assert_violations("no fault explains")
+
+
+class ReplacementTest(unittest.TestCase):
+    TOPOLOGY: ClassVar = {"placement": PLACEMENT | {"worker-3": []}, "planes": {}, "links": [("a", "b")]}
+    REPLACEMENT: ClassVar = {"start": 30, "worker": "worker-2", "successor": "worker-3"}
+
+    def create_history(self, down_node: str, *replacements: Json) -> History:
+        faults: list[Json] = [{"description": "", "start": time, "end": time} for time in (0, 10)]
+        faults[1]["down"] = [down_node]
+        intervals = create_intervals(faults, list(replacements), self.TOPOLOGY | {"observers": ["worker-1"]}, 100)
+        return History([], list(intervals))
+
+    def test_a_successor_stands_for_its_shard(self) -> None:
+        history = self.create_history("worker-2", self.REPLACEMENT)
+        self.assertEqual([interval.components for interval in history.intervals], [[WORKERS], [WORKERS[:1]], [WORKERS]])
+        self.assertEqual([interval.expects_convergence for interval in history.intervals], [True, False, True])
+        self.assertEqual(name_shards(["worker-3", "worker-1"], [self.REPLACEMENT]), WORKERS)
+        self.assertEqual(list(checks.check_replacements(history, None)), [])
+
+    def test_missing_replacement(self) -> None:
+        self.assertIn("no standby replaced", "".join(checks.check_replacements(self.create_history("worker-2"), None)))
+
+    def test_a_lost_standby_isolates_no_host(self) -> None:
+        interval = self.create_history("worker-3").intervals[-1]
+        self.assertEqual((interval.components, interval.isolated_workers), ([WORKERS], []))
 
 
 class RefusalTest(HistoryTest):
