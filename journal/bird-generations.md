@@ -44,7 +44,7 @@ A second run lost 0, 45 and 22 packets for the compatible versions, and 0, 0 and
 Later runs on a busy machine showed that the loss is not specific to BIRD 3. One run with BIRD 2.0.12 and three with 3.1.8 each lost 14 to
 40 of about 200,000 packets during the compatible changes. In each run, the kernels counted 2 to 6 IPv4 `InHdrErrors`, as they do when a TTL expires.
 That points to brief loops while neighbors replace their next hops at different times. The other losses were not attributed. No fix was
-found: BGP does not order the routers' updates within a generation. [Another cause](bird-compatible-change-loses-packets.md) was found later.
+found: BGP does not order the routers' updates within a generation. [Another cause](bugs/bird-compatible-change-loses-packets.md) was found later.
 
 The 2,700-rule policy on 6,000 routers exports in 5.3 s of CPU time with a debug build. The files take 117 MB, and the
 median has 18 KB. Seven successive edits of filters, metrics, drains and communities changed 4, 5, 2, 12, 12, 2 and 9

@@ -19,7 +19,7 @@ last submission. An independent test found a dozen bugs with that cause. Now the
 ## Limits
 
 - The record cannot know of files that were deployed from outside the directory and then copied into it. See
-  [copied-in-file-drops-removal.md](copied-in-file-drops-removal.md).
+  [copied-in-file-drops-removal.md](bugs/copied-in-file-drops-removal.md).
 - The history has the rollouts of earlier releases only under the ID from the inode. A record of format 1 gets that ID once,
   when it is migrated. If it was copied before, its base is ambiguous, and `pull --base-version N` decides.
 

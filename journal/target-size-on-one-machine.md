@@ -36,7 +36,7 @@ Seconds, from the start of a fault to the first of an uninterrupted sequence of 
 | violations | 0 | 0 | 0 | 0 | **7** |
 
 Runs 1 and 2 had the earlier, weaker checks. Run 1 shared the machine with a build, and run 2 had a first, larger estimate of the
-[tables of sets](group-size-omits-set-tables.md). In runs 3 to 5, samples every 2 s showed at most 1.7 GiB for a worker and 2.9 GiB for a controller.
+[tables of sets](bugs/group-size-omits-set-tables.md). In runs 3 to 5, samples every 2 s showed at most 1.7 GiB for a worker and 2.9 GiB for a controller.
 
 - With the default timeout, each first rollout deployed, and `routes` answered within 3 s after each recovery.
 - The earlier timeouts of `routes` are explained: `record` gives it 30 s, and it waits for convergence. That recurred here, in recoveries of over 30 s.
@@ -47,7 +47,7 @@ Runs 1 and 2 had the earlier, weaker checks. Run 1 shared the machine with a bui
 
 ## Runs with the stricter checks
 
-Three more runs had [the stricter checks](remote-checks-weaker-than-promises.md), the BGP policy and 32 workers, on another machine of that type.
+Three more runs had [the stricter checks](bugs/remote-checks-weaker-than-promises.md), the BGP policy and 32 workers, on another machine of that type.
 Runs 6 and 7 had the seed and workload of run 5, and run 8 had seed 2.
 
 | | 6 | 7 | 8 |
@@ -63,8 +63,8 @@ Runs 6 and 7 had the seed and workload of run 5, and run 8 had seed 2.
 | `--gate-seconds`; accepted edits compared with `simulate --gate` | 240; 9 of 101 | 240; 9 of 103 | 90; 4 of 105 |
 | violations | **5** | 0 | 0 |
 
-**Run 6 failed.** Two of run 5's false conflicts remained, for [a second cause](customer-filter-conflicts-with-other-session.md). The other three
-violations came from [the recorder, which stalled its clients](remote-recorder-stalls-clients.md). Runs 7 and 8 had both fixes.
+**Run 6 failed.** Two of run 5's false conflicts remained, for [a second cause](bugs/customer-filter-conflicts-with-other-session.md). The other three
+violations came from [the recorder, which stalled its clients](bugs/remote-recorder-stalls-clients.md). Runs 7 and 8 had both fixes.
 
 On 360 routers, a run had 2 false conflicts before that fix of the merge. After it, one had no violation, and simulated 99 of its 115 accepted edits.
 

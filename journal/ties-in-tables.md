@@ -4,7 +4,7 @@
 
 Traffic and delay depend on which parallel links of a hop rank equal. A table had only the selected link, so the comparison
 decided the rest statically where it could, and otherwise replayed the path with the reference evaluator
-([the earlier fix](few-parallel-links-slow-verdicts.md)). With 3,300 rules that read `route.hops`, and every twelfth link of
+([the earlier fix](bugs/few-parallel-links-slow-verdicts.md)). With 3,300 rules that read `route.hops`, and every twelfth link of
 `carrier` doubled, one edit had no verdict after 200 s. No benchmark network had parallel links, so no benchmark showed it.
 
 ## Options

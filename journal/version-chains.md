@@ -15,9 +15,9 @@ The first test runs 120 seeds. With one fix reverted, it fails at this seed:
 
 | bug | seed |
 |---|--:|
-| [A removed symbol](removed-symbol-crashes-workers.md) | 0 |
-| [A prefix list in `originate`](origination-prefix-list-hides-edit.md) | 5 |
-| [A layout that depends on history](restarted-worker-never-converges.md) | 7 |
+| [A removed symbol](bugs/removed-symbol-crashes-workers.md) | 0 |
+| [A prefix list in `originate`](bugs/origination-prefix-list-hides-edit.md) | 5 |
+| [A layout that depends on history](bugs/restarted-worker-never-converges.md) | 7 |
 
 A wrong guess: that random actions would often leave a tag to the originations alone. The first generator did not find the second
 bug in 40 seconds, so half of the unranked tag sets now start with `extend keep` and a conditional `originate`. The same revert showed

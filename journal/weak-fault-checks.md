@@ -6,7 +6,7 @@ Found by an independent review of 0.5.0.
 |---|---|---|
 | `check_deployed_version` | A stale read at a worker that was skipped at any time of the run. | The read must overlap the skip, which ends when its repair has converged. |
 | `check_refusals` | Both refusal and commit of files whose inventory variant was undone. | Each request records the versions deployed from its directory. A rollback of one requires the refusal, and anything else the commit. |
-| "not confirmed despite a quorum" | Any read at a worker, which cleared `has_quorum` in a reply with an unconfirmed version. | `check_version_confirmation` also uses the worker's earlier replies and the faults. The worker [changed too](read-denies-quorum.md). |
+| "not confirmed despite a quorum" | Any read at a worker, which cleared `has_quorum` in a reply with an unconfirmed version. | `check_version_confirmation` also uses the worker's earlier replies and the faults. The worker [changed too](bugs/read-denies-quorum.md). |
 | `faults.remote` | Any conflict, failed assertion or timeout. Any route table, if one of its possible states had no known hash. | The edits, a simulation or a fault must predict the refusal. Such a table must equal a known one, so `record` simulates the states around each outage. |
 
 A run of `faults.remote` with the regional policy also showed two false violations of the old checks. They reported the

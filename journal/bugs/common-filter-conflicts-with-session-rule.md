@@ -1,6 +1,6 @@
 # A new bogon conflicts with a rule for one session
 
-Found by [the fault test of the target size](target-size-on-one-machine.md).
+Found by [the fault test of the target size](../target-size-on-one-machine.md).
 
 **Symptom.** After a prefix was added to the bogons of a BGP policy, 7 edits from the earlier base that each set the preference of one
 session were refused as conflicts. They had merged before [shadowed edits were followed through calls](shadowed-edit-merges-through-calls.md).

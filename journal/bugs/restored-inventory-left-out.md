@@ -9,7 +9,7 @@ edit.
 last submission.
 
 **Fix.** The inventory is sent if its content hash differs from the pulled one, or if it was submitted since the pull. See
-[recorded-base.md](recorded-base.md).
+[recorded-base.md](../recorded-base.md).
 
 **Cost.** Each `verify` and `rollout` reads and hashes the pulled inventory.
 

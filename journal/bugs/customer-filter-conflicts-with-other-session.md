@@ -1,6 +1,6 @@
 # An edit of a customer's filter conflicted with a rule for another neighbor
 
-Found by `faults.remote.single_machine` with the BGP policy, on 360 routers and [at the target size](target-size-on-one-machine.md).
+Found by `faults.remote.single_machine` with the BGP policy, on 360 routers and [at the target size](../target-size-on-one-machine.md).
 
 **Symptom.** The policy has a filter `asN_rejects(peer_as, ...) = peer_as in [N] and ...` for each customer. After a new customer, edits from
 the earlier base that set the preference of some prefixes of other neighbors were refused as conflicts. Release 0.5.0 merged them.

@@ -8,6 +8,6 @@ later.
 **Cause.** The base was the last submission of the directory to commit, even if its files were read later.
 
 **Fix.** A request lists the submissions that preceded it. Only those can be its base, and its commit supersedes those that
-have not committed. See [recorded-base.md](recorded-base.md).
+have not committed. See [recorded-base.md](../recorded-base.md).
 
 **Test.** `a_delayed_rollout_cannot_follow_a_later_one` in `crates/metaroute/tests/cluster/checkouts/bases.rs`.

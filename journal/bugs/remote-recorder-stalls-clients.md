@@ -1,6 +1,6 @@
 # The recorder of `faults.remote` stalled its own clients
 
-Found by [run 6 of the fault test of the target size](target-size-on-one-machine.md).
+Found by [run 6 of the fault test of the target size](../target-size-on-one-machine.md).
 
 **Symptom.** Two faults had no correct audit before their repair, and a `routes` with a timeout of 30 s took 51 s. The audits of the driver,
 which is another process, had succeeded in both faults.

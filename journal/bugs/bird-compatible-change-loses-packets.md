@@ -1,6 +1,6 @@
 # BIRD loses packets during a compatible change
 
-Found by the project's tests of changes under traffic; see [bird-generations.md](bird-generations.md).
+Found by the project's tests of changes under traffic; see [bird-generations.md](../bird-generations.md).
 
 **Cause.** Suppose that `c` reaches `a` through `b`, and an edit denies the direct route of `b`. BGP advertises only the selected
 route, so `b` knows no other. It removes the route from its kernel, and gets a new one only after `c` has handled the withdrawal.

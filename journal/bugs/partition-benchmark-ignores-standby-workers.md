@@ -1,6 +1,6 @@
 # The partition benchmark accepted audits without the standby workers
 
-Found by an independent check of the change that [adapted it to standby workers](target-size-on-one-machine.md#starts-of-1000-workers).
+Found by an independent check of the change that [adapted it to standby workers](../target-size-on-one-machine.md#starts-of-1000-workers).
 
 **Symptom.** `benchmarks/partition.py` let an audit during the partition omit or include any worker without routers, even one on the
 other side. On `carrier`, those are 960 of 1,000 workers.

@@ -7,7 +7,7 @@ Found by an independent test of 0.5.0.
 **Cause.** `pull` gave the directory a new ID, and the rollout committed under the old one.
 
 **Fix.** The record lists a rollout before it is sent. `pull` exits with 3 while the leader has it queued. One that has not
-reached the leader stays in the record as an ambiguous submission. See [recorded-base.md](recorded-base.md).
+reached the leader stays in the record as an ambiguous submission. See [recorded-base.md](../recorded-base.md).
 
 **Cost.** That directory cannot be pulled until the rollout has a verdict.
 

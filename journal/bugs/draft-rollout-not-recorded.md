@@ -8,7 +8,7 @@ Found by an independent test of 0.5.0.
 
 **Fix.** The record lists a draft as an ambiguous submission. A merge whose result depends on whether the root file had its
 edit is refused, and `pull --base-version N` decides. Making the draft the base was rejected: a root file that never had the
-edit would then remove it. See [recorded-base.md](recorded-base.md).
+edit would then remove it. See [recorded-base.md](../recorded-base.md).
 
 **Cost.** After a draft, a different edit of the root file needs `--base-version` once.
 

@@ -1,6 +1,6 @@
 # The first rollout of a large BGP policy on one core for each node
 
-On 96 machines of one core, [release 0.5.0](fault-harness.md#release-050) refused the first rollout of a 60 MB BGP policy at the default timeout
+On 96 machines of one core, [release 0.5.0](../fault-harness.md#release-050) refused the first rollout of a 60 MB BGP policy at the default timeout
 of 90 s, and the command returned after 103 s. A retry took 68 s. The refusal broke no promise. The 13 s did: a command may be 10 s late.
 
 One run each repeated it on a machine of 32 cores, with 20,000 routers, 350,000 prefixes, a policy of 59 MB, 28 workers and default settings.

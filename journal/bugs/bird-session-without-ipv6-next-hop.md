@@ -1,6 +1,6 @@
 # A BIRD session stayed without IPv6 routes
 
-Found by the project's comparison with BIRD on 360 routers; see [bird-export.md](bird-export.md).
+Found by the project's comparison with BIRD on 360 routers; see [bird-export.md](../bird-export.md).
 
 **Symptom.** After BIRD and its interfaces started together, some established sessions carried no IPv6 route until they were restarted.
 

@@ -1,6 +1,6 @@
 # The memory limit of a group omitted the tables of sets
 
-Noted in [the design of repairs](shard-repair.md), and listed by an independent test of 0.5.0.
+Noted in [the design of repairs](../shard-repair.md), and listed by an independent test of 0.5.0.
 
 **Symptom.** With a BGP policy, the open blocks of a worker took more than the limit of their group.
 
@@ -13,7 +13,7 @@ Noted in [the design of repairs](shard-repair.md), and listed by an independent 
 because all shards must form the same groups. The first guess, a set of 32 bytes for each route, was three times too high.
 Imported paths, and the old weights in a repair, are proportional to the nodes for every policy, and are still not counted.
 
-**Cost.** Smaller groups mean more turns. That was [timed on one machine](target-size-on-one-machine.md), but not on separate ones,
+**Cost.** Smaller groups mean more turns. That was [timed on one machine](../target-size-on-one-machine.md), but not on separate ones,
 where a message costs more.
 
 **Test.** `size_of_a_group_counts_the_tables_of_sets` in `crates/engine/tests/oracle/shards.rs`.
