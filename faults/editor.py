@@ -142,7 +142,8 @@ class Editor:
     ) -> Operation:
         serial = next(self._client.serials)
         request = {"serial": serial, "author": self._name, "is_safe": True, **request}
-        arguments = [*arguments, *format_change_flags(serial), self._token_flag]
+        # The checks expect one version for each committed change.
+        arguments = [*arguments, *format_change_flags(serial), "--allow-empty", self._token_flag]
         timeout = generator.choice(TIMEOUTS_SECONDS) if generator else DEFAULT_TIMEOUT_SECONDS
 
         def send_change() -> Operation:

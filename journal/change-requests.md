@@ -50,11 +50,24 @@ Binding it to the overrides is not enough: `--allow-loss` for 4 routes accepts a
 | A digest of the accepted pairs | Exact, but it also refuses a subset, and any event changes it. |
 | The count alone | Accepts the same number of other routes. |
 | The pairs themselves | Millions, in every stored verdict. |
-| **The count, and the extent that a refusal already computes for its suggested override** | Chosen. Exact up to 8 routers and 8 prefixes. Beyond that, other pairs within the same regions and blocks pass if there are no more of them. |
+| The count, and the extent that a refusal already computes for its suggested override | Built first. Exact up to 8 routers and 8 prefixes. An independent test renumbered one of 20 lost prefixes after the approval, and the rollout lost a prefix that nobody had seen. It also ignored how far a link was overloaded. |
+| The exact prefixes times the exact routers | Accepts a reviewed prefix at a router that was reviewed only for another. |
+| A digest of the routers of each prefix | Exact, but one crashed or removed router refuses every prefix. |
+| **The pairs, as the prefixes of each set of routers, which is ranges of indexes with their measured value** | Chosen. The routers that lose a prefix are mostly all but its origins, so a few ranges. It is stored with the request, not in the verdict. |
+
+A leak of a full table can have as many sets as classes. So beyond 250,000 entries only a digest is kept, and the finding must be identical: the
+test gets stricter with size, where the first design got weaker. The digest is a sum over the pairs, so slices add theirs in any order.
 
 The emergency rollback uses the same test. Its covered findings are those of the exact undoing, from a dry run between the two old versions on
 their own inventories. The alternative was to compare the result with the old version and to require that no pair is worse than in both.
-With extents instead of pairs, that refuses whenever a later, approved filter lies near the outage, which is the wrong error under pressure.
+With the extents of the first design, that refuses whenever a later, approved filter lies near the outage, which is the wrong error under pressure.
+
+## What an emergency may undo
+
+One token could redeploy an outage that had been rolled back, or return to any old version. The findings cannot tell these from a rescue, because undoing a leak also
+loses routes. The content cannot either: the end of a drain restores an earlier version just as a manual revert does. The history can tell a
+rollback, and an age. So an emergency restores nothing that a rollback undid, and undoes the newest version or those of the last hour. "Only the newest" was
+too strict: at 300 changes an hour, an outage that is noticed after 10 minutes is 50 versions old. The price is that a wrong rollback needs two people to undo.
 
 ## Ways around the rule
 
@@ -73,7 +86,9 @@ cost of 1,000 becomes 2,000. "And all that it removed is back" never ends that o
 ## An edit that is already deployed
 
 The first attempt refused it everywhere. That hid a conflict of effects whose texts merge to the deployed ones, and broke scripts in which two
-authors make the same edit. It is now a warning, and a refusal only for a change request and on the web page.
+authors make the same edit. The second made an empty version with a warning. Now the rollout takes the merge check and the dry run as any other, and ends at the head
+of the queue as `deployed`, with the newest version. A new state would have broken the same scripts again. It waits for the head because a queued
+rollout before it can give it an effect. The submitted files are archived without a version: otherwise the directory keeps its old base, and removing the edit from it later is no edit.
 
 ## The web page
 

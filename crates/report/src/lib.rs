@@ -2,6 +2,7 @@
 
 mod assertions;
 mod authorization;
+mod coverage;
 mod decision;
 mod diff;
 mod overrides;
@@ -15,6 +16,7 @@ mod verdict;
 
 pub use assertions::*;
 pub use authorization::*;
+pub use coverage::*;
 pub use decision::*;
 pub use diff::*;
 use metaroute_engine::{Totals, Violation};
@@ -86,6 +88,9 @@ pub struct DryRunReport {
     /// What the change makes worse: first what the gate refuses, then what an override or exception allows.
     #[serde(default)]
     pub findings: Vec<Finding>,
+    /// The members of the allowed `findings`, which a change request keeps.
+    #[serde(skip)]
+    pub allowed_findings: std::sync::Arc<AllowedFindings>,
     /// The initial convergence, then one entry for each phase of the events.
     pub phases: Vec<PhaseReport>,
     /// The diff of phase 0. Present if the dry run has a base.

@@ -1,6 +1,6 @@
 //! The comparison of a change with its base in one state of the network.
 
-use crate::{FindingKind, FindingScope, Overloads, RouteCount};
+use crate::{FindingKind, Overloads, RouteCount};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -41,7 +41,4 @@ pub struct Finding {
     pub description: String,
     /// A value for `--allow` that accepts all refused findings of this kind in all states. Null if `is_allowed`.
     pub allowance: Option<String>,
-    /// What an approval of the finding covers. Null unless `is_allowed`.
-    #[serde(default)]
-    pub scope: Option<FindingScope>,
 }

@@ -57,6 +57,9 @@ pub struct Verdict {
     pub rollback_version: Option<u64>,
     /// The new version, once it is committed.
     pub version: Option<u64>,
+    /// Whether the rollout made no version, because `version` already had its result.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_unchanged: bool,
     /// The ID under which the verdict is stored. The cluster chooses that of a dry run.
     pub request_id: Option<String>,
     /// The name of the request's token. Older stored verdicts lack this, `message` and `time`.
@@ -73,6 +76,12 @@ pub struct Verdict {
     /// The hash of the edit, its base, its overrides and `attached_assertions`, if a dry run was kept as a change request.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub edit_hash: Option<String>,
+    /// The version that has deployed that change request since. It is not stored.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deployed_version: Option<u64>,
+    /// Whether that change request has been closed since. It is not stored.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_closed: bool,
     /// Present for the rollout of a change request, and for an emergency rollback.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub authorization: Option<Authorization>,
@@ -82,6 +91,9 @@ pub struct Verdict {
     /// The versions that the change undoes, and whose attached assertions end with it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub detached_versions: Vec<u64>,
+    /// The assertions that had ended, and that return with the version that a rollback restores.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub restored_assertions: Vec<AttachedAssertion>,
     /// The injected events in force: all of links and routers, and the first 100 announcements and withdrawals.
     pub events: Vec<String>,
     /// The number of all events in force. It is 0 in verdicts of 0.6.0 and earlier, which list all.
@@ -100,6 +112,20 @@ pub struct Verdict {
     pub slice_timings: Option<SliceTimings>,
     #[serde(flatten)]
     pub report: DryRunReport,
+}
+
+/// An assertion that is in force until `version` is undone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct AttachedAssertion {
+    pub version: u64,
+    pub text: String,
+}
+
+impl Verdict {
+    /// Whether a commit of the change attaches or detaches assertions.
+    pub fn changes_assertions(&self) -> bool {
+        self.attached_assertions.len() + self.detached_versions.len() + self.restored_assertions.len() > 0
+    }
 }
 
 /// The time from the start of a job on the workers until they had finished some of its slices.

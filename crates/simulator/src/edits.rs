@@ -117,7 +117,14 @@ impl Cluster {
             move |cluster, response| {
                 let Ok(Response::Verdict(verdict)) = response else { panic!("expected a verdict: {response:?}") };
                 let (edits, reason) = (&mut cluster.leader.history.edits, verdict.reason.unwrap_or_default());
-                if let Some(version) = verdict.version {
+                if let Some(version) = verdict.version.filter(|_| verdict.is_unchanged) {
+                    let [target, newest] =
+                        [request.rollback_version.unwrap(), version].map(|own| edits.read_version(own));
+                    assert!(
+                        target.0 == newest.0 && (!request.rollback_inventory || target.1 == newest.1),
+                        "version {version}"
+                    );
+                } else if let Some(version) = verdict.version {
                     assert!(choice != 3 && edits.confirmed.insert(version, request).is_none(), "version {version}");
                 } else {
                     let is_expected = choice == 3 || reason.contains("the timeout of") || reason.contains("`isolate`");

@@ -6,7 +6,7 @@ use crate::gate::{SenderExemptions, StateFinding, Subject, format_count};
 use crate::{AssertionResult, FindingKind, LinkLoad, Overloads};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network};
-use metaroute_report::format_link;
+use metaroute_report::{MemberSet, format_link};
 
 pub(super) struct LinkJudge<'a> {
     pub(super) matrices: Vec<&'a TrafficComparison<'a>>,
@@ -45,6 +45,11 @@ impl LinkJudge<'_> {
                 (links.clone().count() as u64, format!(", such as {}", format_link(&links.clone().next()?.1)));
             let mut finding =
                 StateFinding { count, detail, ..StateFinding::new(subject, is_allowed, summarize_count(count)) };
+            // The bits of positive numbers have the order of the numbers.
+            finding.members = Some(MemberSet::from_items(links.clone().map(|(_, link)| {
+                let name = format!("the link from {} to {}", link.router, link.neighbor);
+                (name, link.utilization.unwrap_or(link.load_mbps).to_bits())
+            })));
             finding.extent.add_routers(links.map(|(arc, _)| (self.network, self.network.get_receiver(*arc))));
             Some(finding)
         });

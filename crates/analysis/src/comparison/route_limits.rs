@@ -7,6 +7,7 @@ use crate::{AssertionResult, FindingKind, format_count};
 use itertools::Itertools;
 use metaroute_engine::{ClassId, FIRST_ARC_SLOT, Selection, Simulation};
 use metaroute_network::{Network, RouterId};
+use metaroute_report::MemberSet;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -96,6 +97,8 @@ impl RouteCounts {
                     ..StateFinding::new(Subject::Assertion(limit.line), is_allowed, describe_failure(&result.text))
                 };
                 finding.extent.add_routers(routers.iter().map(|&router| (network, router)));
+                let members = routers.iter().map(|&id| (network.get_router_name(id).to_owned(), get_count(id)));
+                finding.members = Some(MemberSet::from_items(members));
                 findings.push(finding);
             }
         }

@@ -10,6 +10,7 @@ use crate::{AssertionResult, Assertions, DryRunReport, FindingKind, PhaseReport,
 use itertools::Itertools;
 use metaroute_engine::Totals;
 use metaroute_network::{Network, Rate, to_mbps};
+use metaroute_report::MemberSet;
 use metaroute_report::format_rate;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, btree_map::Entry};
@@ -134,7 +135,8 @@ impl DryRunOutput {
                 is_allowed,
                 format!("the policy names what the network lacks: {names}"),
             );
-            findings.push((Some(0), StateFinding { count: report.unknown_names.len() as u64, ..finding }));
+            let members = Some(MemberSet::from_items(report.unknown_names.iter().map(|name| (name.clone(), 0))));
+            findings.push((Some(0), StateFinding { count: report.unknown_names.len() as u64, members, ..finding }));
         }
         let (mut reassignments, mut base_losses) = (Vec::new(), Vec::new());
         for (phase, StateOutput { comparison, phase_lost_count, base_phase_lost_count, claims }) in states {
@@ -196,9 +198,12 @@ impl DryRunOutput {
             let reason = warning.unwrap_or("only the prefixes that the change can affect were checked".into());
             UndecidedAssertion { line, text, reason }
         });
+        let removes_relations = findings.iter().any(|(_, finding)| finding.subject == Subject::RemovedRelations);
+        let (findings, allowed_findings) = merge_findings(findings, network);
         DryRunReport {
-            removes_relations: findings.iter().any(|(_, finding)| finding.subject == Subject::RemovedRelations),
-            findings: merge_findings(findings),
+            removes_relations,
+            findings,
+            allowed_findings: allowed_findings.into(),
             comparisons: comparisons.into_values().collect(),
             assertions,
             undecided_assertions: undecided.collect(),

@@ -7,11 +7,11 @@ use crate::error::{AnalysisError, Result};
 use crate::route_counter::RouteCounter;
 use ipnet::IpNet;
 use itertools::Itertools;
-use metaroute_network::{Network, RouterId};
+use metaroute_network::{Network, RouterId, hash_text};
 use metaroute_policy::PrefixList;
 use metaroute_selector::{RouterTable, VersionRule, select_in_versions, select_routers};
 use serde::{Deserialize, Serialize};
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{borrow::Cow, collections::BTreeMap, sync::OnceLock};
 
 /// Each pair of one of `prefixes`, which are in ascending order, and the router of one of `violations`, which are
 /// distinct. The routers of the base follow those of the changed network, see [`Exemptions::locate_router`].
@@ -40,17 +40,23 @@ pub(crate) struct Exemptions<'a> {
     network: &'a Network,
     base: &'a Network,
     items: Vec<Exemption>,
+    /// The kinds that the overrides name. A review covers the pairs of only these.
+    overridden_kinds: Vec<FindingKind>,
+    /// By router of `network`, then of `base`.
+    name_hashes: OnceLock<Vec<u64>>,
 }
 
 impl<'a> Exemptions<'a> {
     /// `tables` has the base, then the change. Without a base, it has the change twice.
     pub(crate) fn new(overrides: &Overrides, assertions: &Assertions, tables: [&RouterTable<'a>; 2]) -> Result<Self> {
         let [base, network] = tables.map(|table| table.network);
-        let mut exemptions = Self { network, base, items: Vec::new() };
+        let mut exemptions =
+            Self { network, base, items: Vec::new(), overridden_kinds: Vec::new(), name_hashes: OnceLock::new() };
         for allowance in overrides.list_allowances() {
             let result = allowance.validate(tables);
             result.map_err(|message| AnalysisError::Input(format!("--allow {}: {message}", allowance.kind)))?;
             exemptions.add_allowance(&allowance, tables, VersionRule::Either, &[base, network]);
+            exemptions.overridden_kinds.push(allowance.kind);
         }
         // A change must not move a router or an address into a standing exception.
         for (_, allowance) in &assertions.exceptions {
@@ -82,6 +88,11 @@ impl<'a> Exemptions<'a> {
             .map_or((self.network, router), |id| (self.base, RouterId(id)))
     }
 
+    fn get_router_name(&self, router: RouterId) -> &'a str {
+        let (network, router) = self.locate_router(router);
+        network.get_router_name(router)
+    }
+
     fn list_items(&self, kind: FindingKind) -> impl Iterator<Item = &Exemption> {
         self.items.iter().filter(move |item| item.kind == kind)
     }
@@ -98,7 +109,7 @@ impl<'a> Exemptions<'a> {
         }
         let items = self.list_items(kind).collect_vec();
         if items.is_empty() {
-            return self.record_pairs(pairs, false, counter);
+            return self.record_refused_pairs(pairs, counter);
         }
         let list_matching_items = |prefix: &IpNet| {
             items.iter().positions(|item| item.prefixes.as_ref().is_none_or(|list| list.contains(prefix))).collect_vec()
@@ -107,22 +118,36 @@ impl<'a> Exemptions<'a> {
             let is_allowed =
                 |violation: &Violation| indexes.iter().any(|&index| items[index].selects_router(violation.router));
             let (allowed, refused): (Vec<_>, Vec<_>) = pairs.violations.iter().copied().partition(is_allowed);
-            self.record_pairs(PairSet { prefixes: &prefixes, violations: &allowed, ..pairs }, true, counter);
-            self.record_pairs(PairSet { prefixes: &prefixes, violations: &refused, ..pairs }, false, counter);
+            self.record_allowed_pairs(kind, PairSet { prefixes: &prefixes, violations: &allowed, ..pairs }, counter);
+            self.record_refused_pairs(PairSet { prefixes: &prefixes, violations: &refused, ..pairs }, counter);
         }
     }
 
-    fn record_pairs(&self, pairs: PairSet, is_allowed: bool, counter: &mut FindingCounter) {
+    fn record_refused_pairs(&self, pairs: PairSet, counter: &mut FindingCounter) {
         if !pairs.violations.is_empty() && !pairs.prefixes.is_empty() {
-            self.count_pairs(pairs, if is_allowed { &mut counter.allowed } else { &mut counter.refused });
-            counter.extents[usize::from(is_allowed)].add_prefixes(pairs.prefixes);
-            self.add_routers(pairs.violations.iter().map(|violation| violation.router), is_allowed, counter);
+            self.count_pairs(pairs, &mut counter.refused);
+            counter.extent.add_prefixes(pairs.prefixes);
+            self.add_routers(pairs.violations.iter().map(|violation| violation.router), counter);
         }
     }
 
-    fn add_routers(&self, routers: impl Iterator<Item = RouterId>, is_allowed: bool, counter: &mut FindingCounter) {
-        let index = usize::from(is_allowed);
-        let (extent, seen_routers) = (&mut counter.extents[index], &mut counter.seen_routers[index]);
+    fn record_allowed_pairs(&self, kind: FindingKind, pairs: PairSet, counter: &mut FindingCounter) {
+        self.count_pairs(pairs, &mut counter.allowed);
+        if !pairs.violations.is_empty() && self.overridden_kinds.contains(&kind) {
+            let all_routers = (0..self.network.router_count() + self.base.router_count()).map(RouterId::from_index);
+            let name_hashes =
+                self.name_hashes.get_or_init(|| all_routers.map(|id| hash_text(self.get_router_name(id))).collect());
+            let routers = pairs.violations.iter().map(|violation| (violation.router, violation.value.0));
+            let set = counter.allowed_pairs.get_or_insert_default();
+            set.add_pairs(pairs.prefixes, routers.clone(), name_hashes);
+            for (router, _) in routers.filter(|(router, _)| router.index() >= self.network.router_count()) {
+                set.removed_names.entry(router).or_insert_with(|| self.get_router_name(router).to_owned());
+            }
+        }
+    }
+
+    fn add_routers(&self, routers: impl Iterator<Item = RouterId>, counter: &mut FindingCounter) {
+        let FindingCounter { extent, seen_routers, .. } = counter;
         if extent.can_select_routers() {
             let unseen = routers.filter(|&router| !seen_routers.contains(router.index())).collect_vec();
             extent.add_routers(unseen.iter().map(|&router| self.locate_router(router)));
@@ -149,7 +174,7 @@ impl<'a> Exemptions<'a> {
                 let rank = (worst.value, prefixes[0], worst.router, lane);
                 example = Some(example.map_or(rank, |other| rank.min(other)));
                 counter.refused.count += (count * prefixes.len()) as u64;
-                counter.extents[0].add_prefixes(prefixes);
+                counter.extent.add_prefixes(prefixes);
                 refused_lanes |= 1 << lane;
             }
         }
@@ -159,15 +184,15 @@ impl<'a> Exemptions<'a> {
             counter.refused.add_routes(0, value, route, || list_paths(lane, router));
         }
         let refused = violations.routers.iter().filter(|&&(_, lanes)| lanes & refused_lanes != 0);
-        self.add_routers(refused.map(|&(router, _)| router), false, counter);
+        self.add_routers(refused.map(|&(router, _)| router), counter);
     }
 
     /// Counts all of `pairs`.
     pub(crate) fn count_pairs(&self, pairs: PairSet, counter: &mut RouteCounter) {
         let worst = pairs.violations.iter().min();
         let Some((&prefix, worst)) = pairs.prefixes.first().zip(worst) else { return };
-        let (network, router) = self.locate_router(worst.router);
-        let (count, route) = (pairs.prefixes.len() * pairs.violations.len(), (prefix, network.get_router_name(router)));
+        let (count, route) =
+            (pairs.prefixes.len() * pairs.violations.len(), (prefix, self.get_router_name(worst.router)));
         counter.add_routes(count, worst.get_measured_value(), route, || (pairs.list_paths)(worst.router));
     }
 

@@ -4,7 +4,6 @@ use super::FindingKind;
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_network::{Network, RouterId};
-use metaroute_report::FindingScope;
 use metaroute_selector::{PrefixItem, REGION_COLUMN, quote_value};
 use serde::{Deserialize, Serialize};
 use std::borrow::Borrow;
@@ -144,11 +143,6 @@ impl Extent {
         for family in prefixes.chunk_by(|left, right| left.max_prefix_len() == right.max_prefix_len()) {
             self.hulls[usize::from(family[0].addr().is_ipv6())].add_prefixes(family);
         }
-    }
-
-    pub(super) fn into_scope(self, subject: String, count: u64) -> FindingScope {
-        let prefixes = self.list_prefix_items();
-        FindingScope { subject, count, routers: self.names.0, regions: self.regions.0, prefixes }
     }
 
     fn list_prefix_items(&self) -> Vec<PrefixItem> {

@@ -5,7 +5,8 @@ use super::{Extent, FindingKind, qualify_state};
 use crate::Finding;
 use crate::route_counter::RouteCounter;
 use itertools::Itertools;
-use metaroute_report::FindingScope;
+use metaroute_network::Network;
+use metaroute_report::{AllowedFinding, AllowedFindings, MemberSet};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 
@@ -53,12 +54,19 @@ pub(crate) struct StateFinding {
     pub(crate) summary: String,
     pub(crate) detail: String,
     pub(crate) extent: Extent,
+    /// Without them, `summary` and `detail` are the only member, and `count` is its value.
+    pub(crate) members: Option<MemberSet>,
 }
 
 impl StateFinding {
     /// Returns a finding that only an allowance without selectors accepts.
     pub(crate) fn new(subject: Subject, is_allowed: bool, summary: String) -> Self {
-        Self { subject, is_allowed, count: 1, summary, detail: String::new(), extent: Extent::default() }
+        Self { subject, is_allowed, count: 1, summary, detail: String::new(), extent: Extent::default(), members: None }
+    }
+
+    fn list_members(&self) -> MemberSet {
+        let create_only_member = || MemberSet::from_items([(format!("{}{}", self.summary, self.detail), self.count)]);
+        self.members.clone().unwrap_or_else(create_only_member)
     }
 }
 
@@ -67,18 +75,23 @@ impl StateFinding {
 pub(crate) struct FindingCounter {
     pub(crate) refused: RouteCounter,
     pub(crate) allowed: RouteCounter,
-    /// That of `refused`, then that of `allowed`.
-    pub(super) extents: Box<[Extent; 2]>,
-    /// Some routers that each of `extents` has, so that their cells are read once.
+    /// That of `refused`.
+    pub(super) extent: Box<Extent>,
+    /// Some routers that `extent` has, so that their cells are read once.
     #[serde(skip)]
-    pub(super) seen_routers: [fixedbitset::FixedBitSet; 2],
+    pub(super) seen_routers: fixedbitset::FixedBitSet,
+    /// Those of `allowed`, if the request has an override of their kind.
+    pub(super) allowed_pairs: Option<Box<MemberSet>>,
 }
 
 impl FindingCounter {
     pub(crate) fn merge(&mut self, other: Self) {
         self.refused.merge(other.refused);
         self.allowed.merge(other.allowed);
-        self.extents.iter_mut().zip(*other.extents).for_each(|(own, other)| own.merge(other));
+        self.extent.merge(*other.extent);
+        if let Some(pairs) = other.allowed_pairs {
+            self.allowed_pairs.get_or_insert_default().merge(*pairs);
+        }
     }
 
     /// Returns all pairs. The example is a refused one if there is one.
@@ -103,7 +116,8 @@ impl FindingCounter {
                     count,
                     summary: summarize_count(count),
                     detail,
-                    extent: self.extents[usize::from(is_allowed)].clone(),
+                    extent: (*self.extent).clone(),
+                    members: self.allowed_pairs.as_deref().filter(|_| is_allowed).cloned(),
                 })
             });
         findings.collect()
@@ -112,7 +126,10 @@ impl FindingCounter {
 
 /// Describes each subject in its worst state. A tie goes to phase 0, then to the earlier state. `findings` has the
 /// phase of each, which is `None` for the inventory with no events.
-pub(crate) fn merge_findings(mut findings: Vec<(Option<u32>, StateFinding)>) -> Vec<Finding> {
+pub(crate) fn merge_findings(
+    mut findings: Vec<(Option<u32>, StateFinding)>,
+    network: &Network,
+) -> (Vec<Finding>, AllowedFindings) {
     findings.sort_by_key(|(phase, finding)| {
         (finding.is_allowed, finding.subject, Reverse(finding.count), *phase != Some(0), *phase)
     });
@@ -131,19 +148,19 @@ pub(crate) fn merge_findings(mut findings: Vec<(Option<u32>, StateFinding)>) -> 
             count: finding.count,
             description: format!("{}{}{}", finding.summary, qualify_state(*phase), finding.detail),
             allowance: allowances.get(&finding.subject.get_kind()).filter(|_| !finding.is_allowed).cloned(),
-            scope: finding.is_allowed.then(|| compute_scope(group)),
         }
     };
-    groups.map(describe_finding).collect()
-}
-
-/// `group` has the findings of one subject, the largest first.
-fn compute_scope(group: &[(Option<u32>, StateFinding)]) -> FindingScope {
-    let (mut extent, StateFinding { subject, summary, count, .. }) = (Extent::default(), &group[0].1);
-    group.iter().for_each(|(_, finding)| extent.merge(finding.extent.clone()));
-    // The line of an assertion changes with the file, so its text identifies it.
-    extent.into_scope(
-        if matches!(subject, Subject::Assertion(_)) { summary.clone() } else { subject.to_string() },
-        *count,
-    )
+    let merged = groups.clone().map(describe_finding).collect_vec();
+    let allowed = groups.zip(&merged).filter(|(_, finding)| finding.is_allowed).map(|(group, finding)| {
+        let StateFinding { subject, summary, .. } = &group[0].1;
+        AllowedFinding {
+            kind: finding.kind,
+            // The line of an assertion changes with the file, so its text identifies it.
+            subject: if matches!(subject, Subject::Assertion(_)) { summary.clone() } else { subject.to_string() },
+            description: finding.description.clone(),
+            states: group.iter().map(|(_, finding)| finding.list_members()).collect(),
+        }
+    });
+    let allowed = AllowedFindings::new(allowed.collect(), network);
+    (merged, allowed)
 }

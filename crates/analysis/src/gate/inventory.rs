@@ -11,6 +11,7 @@ use crate::slice::list_origin_routers;
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::{DestinationId, RouterId};
+use metaroute_report::MemberSet;
 
 /// Finds removed routers, and removed values from which leaks are found.
 pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) -> Vec<StateFinding> {
@@ -31,6 +32,7 @@ pub(crate) fn judge_inventory(pair: &SimulationPair, exemptions: &Exemptions) ->
         );
         let mut finding = StateFinding { count, ..StateFinding::new(Subject::RemovedRouters, is_allowed, summary) };
         finding.extent.add_routers(routers.iter().map(|&router| (base, router)));
+        finding.members = Some(MemberSet::from_items(names.into_iter().map(|name| (name, 0))));
         findings.push(finding);
     }
     let links = removes_link_relations(pair).then_some("links without a `relation`");

@@ -88,7 +88,7 @@ const submitDraft = (fields) => {
   const createBody = async () => {
     await requireBase(draft.base);
     const edit = await preparePolicy(draft, fields.expect_version);
-    return { ...edit, requires_change: true, attached_assertions, ...overrides, ...fields };
+    return { ...edit, attached_assertions, ...overrides, ...fields };
   };
   if (requestId && draft.submission.mayComplete) resolveRollout(requestId, onUpdate, signal);
   else submitChange(requestId, createBody, onUpdate, signal);

@@ -86,7 +86,7 @@ test("adding to a colleague's list undoes nothing, and an edit that is already d
   assert.doesNotMatch(await page.innerText("#verdict"), /undoes/);
   const version = await waitForVersion(await deployFiles(createPolicy('"a", "b"')));
   await clickButton("Roll out");
-  await waitForText("#verdict", `version ${version} already has this edit`);
+  await waitForText("#verdict", `already as version ${version}`);
   assert.equal((await readNewestVersion()).version, version);
 });
 

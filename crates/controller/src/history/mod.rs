@@ -16,7 +16,10 @@ use metaroute_protocol::{Blob, Bytes, SharedValue, VersionRecord};
 use quick_cache::sync::Cache;
 pub use records::StoredVersion;
 pub(crate) use records::VersionIdentity;
-pub(crate) use records::{EditRecord, PartEdit, PartKind, VersionSummary, format_edit_key, format_inventory_key};
+pub(crate) use records::{
+    EditRecord, PartEdit, PartKind, VersionSummary, format_edit_key, format_inventory_key, format_superseded_key,
+    format_unchanged_key,
+};
 use serde::de::DeserializeOwned;
 
 use crate::leader::Environment;

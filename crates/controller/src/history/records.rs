@@ -17,6 +17,16 @@ pub(crate) fn format_inventory_key(version: u64) -> String {
     format!("inventory/{version:020}")
 }
 
+/// The archive key of the [`EditRecord`] of a rollout from a pulled directory that made no version.
+pub(crate) fn format_unchanged_key(submission_id: &str) -> String {
+    format!("unchanged/{submission_id}")
+}
+
+/// The archive key that marks a submission that such a rollout has superseded. Its value is the newest version at the time.
+pub(crate) fn format_superseded_key(submission_id: &str) -> String {
+    format!("superseded/{submission_id}")
+}
+
 /// A committed version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredVersion {
@@ -91,6 +101,8 @@ pub(crate) struct EditRecord {
     pub(crate) root: Option<String>,
     pub(crate) policy: PartEdit,
     pub(crate) inventory: PartEdit,
+    /// The earlier versions whose attached assertions were in force after this one. Database formats 1 to 10 lack them.
+    pub(crate) attached_versions: Vec<u64>,
 }
 
 /// The edit of a version's policy, or of its inventory.

@@ -26,7 +26,7 @@ impl AdminAction {
     pub(super) fn compute_assertions(&self, stored: &str) -> Option<String> {
         match self {
             Self::SetAssertions(text) => Some(keep_attachments(stored, text)),
-            Self::DetachAssertions(version) => Some(update_attachments(stored, |other| other == *version, &[], 0)),
+            Self::DetachAssertions(version) => Some(update_attachments(stored, |other| other == *version, [])),
             _ => None,
         }
     }

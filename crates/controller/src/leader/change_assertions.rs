@@ -32,10 +32,10 @@ impl Intent {
 
 /// Returns the assertions after the change of `verdict` has become `version`, unless they stay the same.
 fn apply_attachments(assertions: &str, verdict: &Verdict, version: u64) -> Option<String> {
-    let Verdict { attached_assertions, detached_versions, .. } = verdict;
-    (!attached_assertions.is_empty() || !detached_versions.is_empty()).then(|| {
-        update_attachments(assertions, |attached| detached_versions.contains(&attached), attached_assertions, version)
-    })
+    let restored = verdict.restored_assertions.iter().map(|assertion| (&*assertion.text, assertion.version));
+    let lines = restored.chain(verdict.attached_assertions.iter().map(|text| (&**text, version)));
+    let is_detached = |attached| verdict.detached_versions.contains(&attached);
+    verdict.changes_assertions().then(|| update_attachments(assertions, is_detached, lines))
 }
 
 /// Returns what the commit of `version` changes in the stored assertions. No other version of its command may change them.

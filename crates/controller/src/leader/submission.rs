@@ -14,7 +14,8 @@ use super::writes::WriteAction;
 use super::{Leader, Response};
 use crate::history::{StoredVersion, decode_blob};
 use crate::state::{
-    Change, Rollout, decode_json, encode_json, format_bad_input_key, format_dry_run_key, format_rollout_key,
+    Change, Rollout, decode_json, encode_findings, encode_json, format_bad_input_key, format_dry_run_key,
+    format_rollout_key,
 };
 
 /// The most rollouts in progress.
@@ -167,8 +168,10 @@ impl Leader {
     fn create_rollout(&self, submission: &Submission) -> ApiResult<Vec<Change>> {
         let Submission { author, request, policy, inventory, .. } = submission;
         let (check, patch) = (self.find_check(submission)?, submission.patch.as_ref());
-        let requires_exact_rollback = match &submission.authorization {
-            Some(authorization) => authorization.covered_findings.is_none(),
+        let authorization = submission.authorization.as_ref();
+        let covered_findings = authorization.and_then(|own| own.covered_findings.as_deref());
+        let requires_exact_rollback = match authorization {
+            Some(_) => covered_findings.is_none(),
             None => request.overrides.allows_assertions() && !submission.is_admin,
         };
         let mut rollout = Rollout {
@@ -185,7 +188,8 @@ impl Leader {
             rollback_version: request.rollback_version,
             rollback_inventory: request.rollback_inventory,
             requires_exact_rollback,
-            authorization: submission.authorization.clone(),
+            authorization: authorization.map(|own| Authorization { covered_findings: None, ..own.clone() }),
+            covered_findings: covered_findings.map(encode_findings).unwrap_or_default(),
             attached_assertions: request.attached_assertions.clone(),
             expected_version: request.expect_version,
             base: request.base.clone(),

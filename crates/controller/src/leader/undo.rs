@@ -30,7 +30,7 @@ impl Intent {
             }
         }
         intent.policy = read_policy(base)?;
-        let assertions = update_attachments(&self.assertions, |version| version > target, &[], 0);
+        let assertions = update_attachments(&self.assertions, |version| version > target, []);
         let assertions = Assertions::parse("assertions", &assertions)?;
         Ok(Arc::new(intent).plan_dry_run(read_policy(target)?, EventScript::default(), assertions, overrides, None))
     }

@@ -41,7 +41,7 @@ impl Controller {
             let verdict = tokio::task::spawn_blocking(move || plan.build_verdict(Verdict::default(), output));
             let report = verdict.await.map_err(ApiError::internal)??.report;
             request.overrides = create_overrides(report.findings.iter().map(|finding| finding.kind));
-            authorization.covered_findings = Some(report.list_allowed_scopes());
+            authorization.covered_findings = Some(report.allowed_findings);
         }
         Ok(authorization)
     }

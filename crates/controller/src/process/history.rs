@@ -9,7 +9,7 @@ use crate::state::{
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::Network;
 use metaroute_policy::{Sources, poll_cancellation};
-use metaroute_protocol::{Checkout, History, HistoryQuery, PullRequest, Verdict, VersionFiles};
+use metaroute_protocol::{Checkout, History, HistoryQuery, PullRequest, RequestState, Verdict, VersionFiles};
 use std::sync::Arc;
 
 /// A page of the history ends with the version that reaches this size.
@@ -23,7 +23,12 @@ impl Controller {
         let read_record =
             |key: String| self.consensus.read_record(&key).map_err(|error| self.convert_read_error(error));
         if let Some(record) = read_record(format_dry_run_key(request_id))? {
-            return decode_json(&record);
+            let request = state.review.find_request(request_id);
+            return Ok(Verdict {
+                deployed_version: request.and_then(|request| request.version),
+                is_closed: request.is_some_and(|request| request.state == RequestState::Closed),
+                ..decode_json(&record)?
+            });
         }
         if let Some(record) = read_record(format_rollout_key(request_id))? {
             let verdict: Verdict = decode_json(&record)?;

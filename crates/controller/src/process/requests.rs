@@ -6,14 +6,14 @@ use metaroute_api::{ApiError, ApiResult, Caller, ErrorKind};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
 use metaroute_protocol::{
-    Authorization, Base, Blob, Bytes, ChangeRequest, PolicyEdit, RequestKind, RequestState, RolloutRequest, Timestamp,
-    Verdict, VerdictState, encode_value,
+    Authorization, Base, Blob, Bytes, ChangeRequest, PolicyEdit, RequestKind, RequestState, ReviewedRollback,
+    RolloutRequest, Timestamp, Verdict, VerdictState, encode_value,
 };
 
 use super::{Controller, snapshot::Snapshot};
 use crate::history::{HistoryReader, KeptEdit, decode_blob};
 use crate::resolution::Part;
-use crate::state::{Change, encode_json, summarize_line};
+use crate::state::{Change, decode_findings, encode_findings, encode_json, summarize_line};
 
 /// Storing more would delay a verdict that nobody may want to deploy.
 const MAX_BYTES_WITHOUT_MESSAGE: usize = 1 << 20;
@@ -52,7 +52,7 @@ pub(super) struct EncodedEdit {
 }
 
 impl EncodedEdit {
-    /// Returns the change that keeps the edit, and records the outcome in `verdict`.
+    /// Returns the change that keeps the edit followed by the allowed findings, and records the outcome in `verdict`.
     pub(super) fn plan_request(self, verdict: &mut Verdict, time: Timestamp) -> Option<Change> {
         if verdict.message.is_empty() && self.content.len() > MAX_BYTES_WITHOUT_MESSAGE {
             verdict.report.warnings.push(format!(
@@ -61,6 +61,8 @@ impl EncodedEdit {
             ));
             return None;
         }
+        let findings = (!verdict.overrides.is_empty()).then(|| encode_findings(&verdict.report.allowed_findings));
+        let content = findings.map_or(self.content.clone(), |text| [&self.content, text.as_bytes()].concat().into());
         let request = ChangeRequest {
             id: verdict.request_id.clone()?,
             state: if verdict.state == VerdictState::Passed { RequestState::Open } else { RequestState::Refused },
@@ -70,11 +72,11 @@ impl EncodedEdit {
             base_version: verdict.base_version,
             overrides: summarize_line(&verdict.overrides.to_string()),
             edit_hash: self.edit.compute_hash(verdict),
-            byte_count: self.content.len() as u64,
+            byte_count: content.len() as u64,
             ..ChangeRequest::default()
         };
         verdict.edit_hash = Some(request.edit_hash.clone());
-        Some(Change::AddRequest { request: encode_json(&request), content: self.content })
+        Some(Change::AddRequest { request: encode_json(&request), content })
     }
 }
 
@@ -93,9 +95,10 @@ impl Controller {
         if request.kind != RequestKind::Edit {
             return Err(ApiError::bad_input(format!("change request {id} has no files: its last approval applies it")));
         }
-        let edit: KeptEdit =
-            postcard::from_bytes(&history.read_request_content(request)?).map_err(ApiError::internal)?;
-        let verdict = self.read_verdict(id)?;
+        let content = history.read_request_content(request)?;
+        let (edit, findings) = postcard::take_from_bytes::<KeptEdit>(&content).map_err(ApiError::internal)?;
+        let mut verdict = self.read_verdict(id)?;
+        verdict.report.allowed_findings = decode_findings(findings)?.into();
         if edit.compute_hash(&verdict) != request.edit_hash {
             return Err(ApiError::internal(format!("the content of change request {id} does not have its edit_hash")));
         }
@@ -129,11 +132,15 @@ impl Controller {
         let authorization = Authorization {
             change_request: Some(id.to_owned()),
             deployer: Some(caller.name.clone()),
-            covered_findings: Some(verdict.report.list_allowed_scopes()),
+            covered_findings: Some(verdict.report.allowed_findings),
+            rollback: verdict.rollback_version.map(|version| ReviewedRollback {
+                version,
+                base_version: verdict.merge_base_version.unwrap_or(verdict.base_version),
+            }),
             ..Authorization::default()
         };
         (request.policy, request.network) = (policy, network.map(|network| network.to_files().into_shared()));
-        request.base = Base { base_version: Some(verdict.base_version), requires_change: true, ..Base::default() };
+        request.base = Base { base_version: Some(verdict.base_version), ..Base::default() };
         (request.message, request.overrides) = (verdict.message, verdict.overrides);
         request.attached_assertions = verdict.attached_assertions;
         Ok((verdict.author, authorization))

@@ -5,7 +5,7 @@ use metaroute_policy::poll_cancellation;
 use metaroute_protocol::Checkout;
 
 use super::{Content, Edit, Part, PartKind, Refusal};
-use crate::history::{HistoryReader, PartEdit};
+use crate::history::{EditRecord, HistoryReader, PartEdit, format_superseded_key, format_unchanged_key};
 
 const MAX_LISTED_VERSION_COUNT: usize = 5;
 
@@ -22,7 +22,7 @@ impl<P: Part> ResolvedBase<P> {
         Ok(Self { version, content: P::require_blob(history, version)?.into() })
     }
 
-    /// Returns the last rollout of `checkout` that was committed up to version `newest`, or else the pulled version.
+    /// Returns the last rollout of `checkout` that has succeeded up to version `newest`, or else the pulled version.
     pub(crate) fn from_checkout(history: HistoryReader, newest: u64, checkout: &Checkout) -> ApiResult<Self> {
         let recorded_version = checkout.get_recorded_version();
         let read_submission = |version, edit: PartEdit| -> ApiResult<Option<Self>> {
@@ -30,13 +30,26 @@ impl<P: Part> ResolvedBase<P> {
             let content = edit.get_submission().filter(is_listed).map(|(_, content)| history.read_content(content));
             Ok(content.transpose()?.map(|blob| Self { version, content: blob.into() }))
         };
+        let mut unchanged = None;
+        for submission in &checkout.submissions {
+            let record: Option<EditRecord> = history.read_json(&format_unchanged_key(&submission.id))?;
+            if let Some(record) = record.filter(|record| (recorded_version..=newest).contains(&record.previous_version))
+            {
+                unchanged = read_submission(record.previous_version, P::select_edit(record))?.or(unchanged);
+            }
+        }
         if checkout.list_unconfirmed_ids().next().is_some() {
-            for edit in list_edits::<P>(history, newest, recorded_version) {
+            for edit in
+                list_edits::<P>(history, newest, unchanged.as_ref().map_or(recorded_version, |base| base.version))
+            {
                 let (version, edit) = edit?;
                 if let Some(base) = read_submission(version, edit)? {
                     return Ok(base);
                 }
             }
+        }
+        if let Some(base) = unchanged {
+            return Ok(base);
         }
         let create_error = |role| {
             ApiError::bad_input(format!(
@@ -108,7 +121,7 @@ impl Edit {
                 return Ok(Some(Refusal::Superseded { version }));
             }
         }
-        Ok(None)
+        Ok(history.read_json(&format_superseded_key(id))?.map(|version| Refusal::Superseded { version }))
     }
 
     /// Refuses files without a base if another author has deployed since this one did, or since the first version.

@@ -3,6 +3,7 @@
 mod base;
 mod blame;
 mod content;
+mod emergency;
 mod part;
 mod proof;
 mod rebase;
@@ -19,7 +20,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::{InventoryDiff, rename_root};
 use metaroute_network::Network;
 use metaroute_policy::Sources;
-use metaroute_protocol::{Authorization, Base, Blob, Right, Verdict};
+use metaroute_protocol::{Authorization, Base, Blob, ReviewedRollback, Right, Verdict};
 pub(crate) use part::Part;
 use proof::UncheckedMerge;
 pub(crate) use proof::{MergedEdit, Resolution, VersionRecords};
@@ -92,15 +93,11 @@ impl Edit {
         refusals.extend(self.check_superseded::<Network>(history, newest)?);
         refusals.extend(policy.refusal.take().into_iter().chain(inventory.refusal.take()));
         refusals.extend(self.check_unedited_parts(newest, &policy, &inventory));
-        let is_already_deployed = self.rollback_version.is_none()
-            && (policy.is_edited || inventory.is_edited)
-            && (policy.outdated_base.is_some() || inventory.outdated_base.is_some())
-            && !Sources::has_edits(&old_sources, merged_policy.load_value()?)
-            && inventory
-                .content
-                .as_ref()
-                .zip(old_inventory.as_ref())
-                .map_or(Ok(true), |(new, old)| new.is_equal(old))?;
+        refusals.extend(self.check_emergency(history, newest)?);
+        let get_root_name = |sources: &Sources| sources.root.rsplit('/').next().map(str::to_owned);
+        let has_parent_content = newest > 0
+            && get_root_name(&old_sources) == get_root_name(merged_policy.load_value()?)
+            && !Sources::has_edits(&old_sources, merged_policy.load_value()?);
         let mut warnings = [std::mem::take(&mut policy.warnings), std::mem::take(&mut inventory.warnings)].concat();
         if self.policy.is_some() {
             refusals.extend(check_unused_files(&old_sources, merged_policy.load_value()?));
@@ -124,19 +121,22 @@ impl Edit {
             warnings.extend(deferred.collect::<Vec<_>>().first().map(Refusal::to_string));
         }
 
-        let record = EditRecord {
+        let mut record = EditRecord {
             author: self.author.clone(),
             previous_version: newest,
             root: Some(merged_policy.load_value()?.root.clone()),
             policy: std::mem::take(&mut policy.edit),
             inventory: std::mem::take(&mut inventory.edit),
+            attached_versions: Vec::new(),
         };
-        let is_rolled_back = |version| {
-            self.rollback_version.is_some_and(|target| target < version)
-                && version <= self.base.base_version.unwrap_or(newest)
-        };
+        let base_version = self.base.base_version.unwrap_or(newest);
+        let rollback = self.rollback_version.map(|version| ReviewedRollback { version, base_version });
+        let rollback = rollback.or_else(|| self.authorization.as_ref()?.rollback);
+        let (detached_versions, restored_assertions) =
+            undoing::update_attached_versions(history, &mut record, rollback)?;
         let mut summary = Verdict {
-            detached_versions: undoing::list_undone_versions(history, &record, is_rolled_back)?,
+            detached_versions,
+            restored_assertions,
             attached_assertions: self.attached_assertions.clone(),
             authorization: self.authorization.clone(),
             base_version: newest,
@@ -144,7 +144,7 @@ impl Edit {
                 .or(inventory.get_outdated_version().filter(|_| inventory.content.is_some())),
             reversals: [policy.reversals, inventory.reversals].concat(),
             inventory_diff: Some(diff_inventories(old_inventory.as_ref(), inventory.content.as_ref())?),
-            rollback_version: self.rollback_version,
+            rollback_version: rollback.map(|rollback| rollback.version),
             request_id: self.request_id.clone(),
             author: self.author.clone(),
             message: self.message.clone(),
@@ -154,7 +154,9 @@ impl Edit {
         summary.report.warnings = warnings;
         Ok(MergedEdit {
             is_merged,
-            is_already_deployed,
+            is_unchanged: has_parent_content
+                && summary.inventory_diff.as_ref().is_some_and(InventoryDiff::is_empty)
+                && !summary.changes_assertions(),
             policy: merged_policy,
             old_policy: old_sources,
             unchecked_merge: (policy.outdated_base.zip(submitted_policy)).map(|(base, submitted)| UncheckedMerge {

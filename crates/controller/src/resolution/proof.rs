@@ -13,7 +13,10 @@ use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
 use super::blame::blame_conflicts;
 use super::refusal::ConflictKind;
 use super::{Content, Edit, Refusal, ResolvedBase};
-use crate::history::{EditRecord, HistoryReader, PartKind, format_edit_key, format_inventory_key};
+use crate::history::{
+    EditRecord, HistoryReader, PartKind, format_edit_key, format_inventory_key, format_superseded_key,
+    format_unchanged_key,
+};
 use crate::state::encode_json;
 
 /// An edit, applied to its parent but not yet proved.
@@ -24,8 +27,8 @@ pub(crate) struct MergedEdit {
     pub(super) old_policy: Arc<Sources>,
     /// Whether `policy` differs from what was submitted or restored.
     pub(super) is_merged: bool,
-    /// Whether the merge of an edit equals its parent.
-    pub(super) is_already_deployed: bool,
+    /// Whether the result equals its parent, with its assertions.
+    pub(super) is_unchanged: bool,
     /// `None` keeps the newest.
     pub(crate) inventory: Option<Blob>,
     pub(super) unchecked_merge: Option<UncheckedMerge>,
@@ -80,12 +83,31 @@ impl VersionRecords {
         let edit = (format_edit_key(version), encode_json(&EditRecord { previous_version, ..self.edit.clone() }));
         self.records.clone().into_iter().chain([edit, (format_inventory_key(version), encode_json(&inventory))])
     }
+
+    /// Lists the archive records for a rollout that `version` makes unnecessary. A pulled directory needs them for its base.
+    pub(crate) fn list_unchanged_records(&self, version: u64) -> Vec<(String, Bytes)> {
+        let parts = [&self.edit.policy, &self.edit.inventory];
+        let Some(id) = parts.iter().find_map(|part| part.submission_id.as_ref()) else { return Vec::new() };
+        let superseded_ids = parts.iter().flat_map(|part| &part.superseded_ids);
+        let mut records = Vec::from_iter(self.records.clone());
+        records.extend(superseded_ids.map(|id| (format_superseded_key(id), encode_json(&version))));
+        records.push((
+            format_unchanged_key(id),
+            encode_json(&EditRecord { previous_version: version, ..self.edit.clone() }),
+        ));
+        records
+    }
 }
 
 impl MergedEdit {
     /// Whether its commit attaches or detaches assertions.
     pub(crate) fn changes_assertions(&self) -> bool {
-        !self.summary.attached_assertions.is_empty() || !self.summary.detached_versions.is_empty()
+        self.summary.changes_assertions()
+    }
+
+    /// Whether its rollout ends without a version.
+    pub(crate) fn needs_no_version(&self) -> bool {
+        self.is_unchanged && !self.edit.base.allow_empty
     }
 
     /// Returns the verdict before the dry run. It fails with `BadInput` if the submitted policy does not compile.
@@ -97,12 +119,10 @@ impl MergedEdit {
         let mut verdict =
             Verdict { state, reason, policy_name, properties, culprit, witness, source_diff, ..self.summary.clone() };
         verdict.report.warnings.extend(report.warnings);
-        if self.is_already_deployed && state == VerdictState::Passed {
+        if self.is_unchanged && self.unchecked_merge.is_some() && self.edit.is_dry_run && state == VerdictState::Passed
+        {
             let message = format!("version {} already has this edit, so it changes nothing", verdict.base_version);
-            match self.edit.base.requires_change {
-                true => (verdict.state, verdict.reason) = (VerdictState::Refused, Some(message)),
-                false => verdict.report.warnings.push(message),
-            }
+            verdict.report.warnings.push(message);
         }
         if verdict.base_version > 0 && state == VerdictState::Passed {
             verdict.incompatibility = describe_incompatibility(policy, &self.old_policy)?;

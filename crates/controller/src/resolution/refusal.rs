@@ -60,6 +60,11 @@ pub(crate) enum Refusal {
         part: PartKind,
         version: u64,
     },
+    /// The emergency rollback has `problem` with `version`.
+    UnapprovedEmergency {
+        problem: &'static str,
+        version: VersionSummary,
+    },
     UnusedEdit {
         file: String,
     },
@@ -152,6 +157,11 @@ impl fmt::Display for Refusal {
                 formatter,
                 "`--allow assertion` needs `admin`, because the resulting {part} is not that of version {version}. \
                  `rollback {version} --inventory`, with no `--base-version`, restores that version exactly."
+            ),
+            Self::UnapprovedEmergency { problem, version } => write!(
+                formatter,
+                "this emergency rollback {problem} {version}. Repeat the command with `--dry-run` instead of `--emergency`, \
+                 have a colleague run `request approve ID`, then run `rollout --verdict ID`"
             ),
             Self::UnusedEdit { file } => {
                 write!(formatter, "the policy no longer uses {file}, so the edit of that file would have no effect")

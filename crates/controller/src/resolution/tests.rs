@@ -241,3 +241,20 @@ fn an_edit_may_keep_a_defect_of_the_stored_policy_but_add_none() {
         }
     }
 }
+
+#[test]
+fn an_emergency_rollback_undoes_only_the_newest_version_and_recent_ones() {
+    let (mut archive, mut state) = (Archive::default(), State::default());
+    for list in ["1::/16", "2::/16", "3::/16"] {
+        archive.commit_policy(&create_policy("", list));
+    }
+    state.review.approval_rule = metaroute_protocol::ApprovalRule::All;
+    let find_refusal = |target, time: &str| {
+        let authorization = Some(Authorization { is_emergency: true, ..Authorization::default() });
+        let edit = Edit { rollback_version: Some(target), time: Some(time.into()), authorization, ..Edit::default() };
+        edit.check_emergency(HistoryReader { environment: &archive, state: &state }, 3).unwrap()
+    };
+    assert_eq!(find_refusal(1, "1970-01-01T01:00:00Z"), None);
+    assert_eq!(find_refusal(2, "1971-01-01T00:00:00Z"), None);
+    assert!(find_refusal(1, "1970-01-01T01:00:01Z").unwrap().to_string().contains("would undo version 2 by ada"));
+}

@@ -1,12 +1,14 @@
 //! The keys and the encoding of the records that are kept on disk only.
 
 use std::collections::BTreeMap;
-use std::io::{BufReader, Write};
+use std::io::{BufReader, Read, Write};
 use std::ops::Range;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use flate2::{Compression, bufread::ZlibDecoder, write::ZlibEncoder};
+use metaroute_analysis::AllowedFindings;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_protocol::{ActionKind, Bytes, Identity, Verdict};
+use metaroute_protocol::{ActionKind, Bytes, Identity, Verdict, encode_value};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A verdict lists every assertion, and a rollout stores it twice. Compressing a longer record would delay the leader.
@@ -88,6 +90,21 @@ pub(crate) fn measure_json(bytes: &[u8]) -> ApiResult<usize> {
 
 pub(crate) fn compress_verdict(verdict: &Verdict) -> Bytes {
     compress_bytes(&serialize_json(verdict))
+}
+
+/// Returns `findings` in postcard, compressed with zlib, in Base64.
+pub(crate) fn encode_findings(findings: &AllowedFindings) -> String {
+    BASE64_STANDARD.encode(compress_bytes(&encode_value(findings)))
+}
+
+/// The empty text, which a request or a rollout of database format 10 has, covers no finding.
+pub(crate) fn decode_findings(text: &[u8]) -> ApiResult<AllowedFindings> {
+    if text.is_empty() {
+        return Ok(AllowedFindings::default());
+    }
+    let (compressed, mut bytes) = (BASE64_STANDARD.decode(text).map_err(ApiError::internal)?, Vec::new());
+    ZlibDecoder::new(&compressed[..]).read_to_end(&mut bytes).map_err(ApiError::internal)?;
+    postcard::from_bytes(&bytes).map_err(ApiError::internal)
 }
 
 fn serialize_json(value: &impl Serialize) -> Vec<u8> {

@@ -21,17 +21,16 @@ pub(crate) fn list_attached_versions(assertions: &str) -> BTreeSet<u64> {
     assertions.lines().filter_map(parse_version).collect()
 }
 
-/// Returns `assertions` without those of the versions that are `is_detached`, and with `lines` attached to `version`.
-pub(crate) fn update_attachments(
+/// Returns `assertions` without those of the versions that are `is_detached`, and with `lines` attached to their versions.
+pub(crate) fn update_attachments<'a>(
     assertions: &str,
     is_detached: impl Fn(u64) -> bool,
-    lines: &[String],
-    version: u64,
+    lines: impl IntoIterator<Item = (&'a str, u64)>,
 ) -> String {
     let kept = assertions.split_inclusive('\n').filter(|line| !parse_version(line).is_some_and(&is_detached));
     append_lines(
         &String::from_iter(kept),
-        lines.iter().map(|line| format!("{line}{MARKER_START}{version}{MARKER_END}")),
+        lines.into_iter().map(|(line, version)| format!("{line}{MARKER_START}{version}{MARKER_END}")),
     )
 }
 
@@ -47,11 +46,11 @@ mod tests {
 
     #[test]
     fn attached_lines_survive_a_replacement_and_end_with_their_version() {
-        let text = update_attachments("valley-free", |_| false, &["avoid name=a".into()], 2);
-        let text = update_attachments(&text, |_| false, &["avoid name=b".into()], 13);
+        let text = update_attachments("valley-free", |_| false, [("avoid name=a", 2)]);
+        let text = update_attachments(&text, |_| false, [("avoid name=b", 13)]);
         assert_eq!(list_attached_versions(&text), [2, 13].into());
         assert_eq!(keep_attachments(&text, &text), text);
-        let text = update_attachments(&keep_attachments(&text, "reachable\n"), |version| version == 2, &[], 0);
+        let text = update_attachments(&keep_attachments(&text, "reachable\n"), |version| version == 2, []);
         assert_eq!(text, "reachable\navoid name=b # until version 13 is undone\n");
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use metaroute_protocol::{Host, LogPosition, Placement, Replacement, Roster, ShardId, WorkerId};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde::{Deserialize, Serialize};
 
 use super::State;
 
@@ -16,7 +16,7 @@ const MAX_REPLACEMENT_COUNT: usize = 50;
 
 /// Its fields are stored by name, so a new field needs only a default value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self", default)]
+#[serde(default)]
 pub struct Fleet {
     /// The entry that last changed `hosts` or the members.
     pub position: LogPosition,
@@ -99,21 +99,6 @@ impl State {
     pub fn list_stopped_hosts(&self) -> BTreeMap<WorkerId, LogPosition> {
         let records = self.fleet.hosts.values().map(|host| (host.worker, &self.workers[&host.worker]));
         records.filter(|(_, record)| record.is_stopped).map(|(id, record)| (id, record.position)).collect()
-    }
-}
-
-impl Serialize for Fleet {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let fields = Self::serialize(self, serde_json::value::Serializer).map_err(ser::Error::custom)?;
-        Some(fields.to_string()).serialize(serializer)
-    }
-}
-
-/// A state of database formats 1 to 8 ends before this field.
-impl<'de> Deserialize<'de> for Fleet {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Ok(Some(json)) = Option::<String>::deserialize(deserializer) else { return Ok(Self::default()) };
-        Self::deserialize(&mut serde_json::Deserializer::from_str(&json)).map_err(de::Error::custom)
     }
 }
 

@@ -4,6 +4,7 @@ mod archive;
 mod attachments;
 mod command;
 mod fleet;
+mod json_field;
 mod restore;
 mod review;
 mod rollout;
@@ -43,8 +44,10 @@ pub struct State {
     pub assertions: String,
     /// The blobs of the manifest and of the rollouts.
     pub blobs: BlobStore,
+    #[serde(with = "json_field")]
     pub fleet: Fleet,
     /// A dry run adds its change request without a new `revision`.
+    #[serde(with = "json_field")]
     pub review: Review,
 }
 

@@ -8,7 +8,7 @@ use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{
     ADMIN_TOKEN_NAME, ApprovalRule, Bytes, ChangeRequest, RequestKind, RequestState, RequestStatus, Right,
 };
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde::{Deserialize, Serialize};
 
 use super::{Rollout, State, format_request_part_key};
 
@@ -24,7 +24,7 @@ pub(crate) const REQUIRED_AUTHOR_COUNT: usize = 2;
 
 /// Its fields are stored by name, so a new field needs only a default value.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self", default)]
+#[serde(default)]
 pub struct Review {
     pub approval_rule: ApprovalRule,
     /// Oldest first.
@@ -163,21 +163,6 @@ impl State {
             missing_approval_count: self.count_missing_approvals(request),
             diff: None,
         }
-    }
-}
-
-impl Serialize for Review {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let fields = Self::serialize(self, serde_json::value::Serializer).map_err(ser::Error::custom)?;
-        Some(fields.to_string()).serialize(serializer)
-    }
-}
-
-/// A state of database formats 1 to 9 ends before this field.
-impl<'de> Deserialize<'de> for Review {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let Ok(Some(json)) = Option::<String>::deserialize(deserializer) else { return Ok(Self::default()) };
-        Self::deserialize(&mut serde_json::Deserializer::from_str(&json)).map_err(de::Error::custom)
     }
 }
 

@@ -35,6 +35,8 @@ pub struct Rollout {
     pub base: Base,
     pub overrides: Overrides,
     pub authorization: Option<Authorization>,
+    /// The `covered_findings` of `authorization`, unless it `requires_exact_rollback`. See [`super::encode_findings`].
+    pub covered_findings: String,
     pub attached_assertions: Vec<String>,
     pub timeout: Duration,
     /// Reserved when the prepare starts.

@@ -99,6 +99,8 @@ fn create_submission(number: u32, expect_version: Option<u64>) -> Submission {
         }),
         request_id: number.to_string(),
         expect_version,
+        // A submission that is queued twice must show as two versions.
+        base: Base { allow_empty: true, ..Base::default() },
         timeout: ROLLOUT_TIMEOUT.as_secs_f64().try_into().unwrap(),
         ..RolloutRequest::default()
     };

@@ -78,7 +78,9 @@ fn a_page_of_compressed_versions_ends_at_64_mib() {
     let (controller, token_path) =
         (cluster.get_node("controller-1"), cluster.directory.path().join("credentials/admin.token"));
     for index in 0..20 {
-        let body = format!(r#"{{"rollback_version": 1, "request_id": "{index}", "allow": ["loss to {prefixes}"]}}"#);
+        let body = format!(
+            r#"{{"rollback_version": 1, "allow_empty": true, "request_id": "{index}", "allow": ["loss to {prefixes}"]}}"#
+        );
         wait_until(|| send_request(&controller, &token_path, "POST /v1/rollouts", &body) == 200);
     }
     let (url, token) = (controller["api_url"].as_str().unwrap(), fs::read_to_string(token_path).unwrap());

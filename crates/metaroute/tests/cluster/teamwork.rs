@@ -71,7 +71,8 @@ fn network_update_that_expects_the_next_version_keeps_its_policy() {
     for (version, name) in (2..20).step_by(2).zip(["delay-first", "rasmark"].into_iter().cycle()) {
         let flag = format!("--expect-version={version}");
         let update_network = || {
-            let output = cluster.run_command(&[&"network", &"update", &cluster.network.path(), &flag, &"--json"]);
+            let network = cluster.network.path();
+            let output = cluster.run_command(&[&"network", &"update", &network, &flag, &"--allow-empty", &"--json"]);
             output.parse_json()["base_version"].as_u64() >= Some(version)
         };
         std::thread::scope(|scope| {

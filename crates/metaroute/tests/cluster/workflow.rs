@@ -112,7 +112,9 @@ fn a_job_deploys_its_commit_after_a_reset_and_after_a_run_with_other_options() {
     assert_eq!(run_job("Good", &["--expect-version", "1"]), 2);
     assert_eq!(run_job("Good", &["--expect-version", "1"]), 2);
     assert_eq!(run_job("Good", &["--expect-version=1"]), 2);
-    assert_eq!(run_job("Good", &[]), 3);
+    assert_eq!(run_job("Good", &[]), 2);
+    assert_eq!(run_job("Good", &[]), 2);
+    assert_eq!(run_job("Good", &["--allow-empty"]), 3);
     create_commit(&repository);
     assert_eq!(run_job("Bad", &[]), 4);
     assert!(Command::new("git").args(["reset", "-q", "HEAD~"]).current_dir(&repository).status().unwrap().success());

@@ -2,7 +2,9 @@
 
 use super::{PolicyEdit, Timeout, generate_request_id};
 use metaroute_analysis::PhaseReport;
-pub use metaroute_analysis::{Allowance, Authorization, Overrides, Verdict, VerdictState};
+pub use metaroute_analysis::{
+    Allowance, AttachedAssertion, Authorization, Overrides, ReviewedRollback, Verdict, VerdictState,
+};
 use metaroute_network::{Event, EventScript, NetworkFiles, list_content_lines};
 use metaroute_policy::{SourceText, Sources};
 use metaroute_transport::NodeId;
@@ -72,8 +74,8 @@ pub struct Base {
     pub submission_id: Option<String>,
     /// Whether the root file keeps the name that it has in the newest version.
     pub keeps_root_name: bool,
-    /// Refuses an edit that the newest version already has, instead of making a version that changes nothing.
-    pub requires_change: bool,
+    /// Makes a version even if it changes nothing.
+    pub allow_empty: bool,
 }
 
 /// The CSV texts of an inventory. This type only describes [`NetworkFiles`] in the OpenAPI schema.

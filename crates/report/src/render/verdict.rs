@@ -57,8 +57,13 @@ pub fn render_dry_run(report: &DryRunReport, format: Format) -> String {
 }
 
 fn format_decision(verdict: &Verdict) -> String {
+    let outcome = match verdict.deployed_version {
+        Some(version) => format!(", and deployed as version {version}"),
+        None => if verdict.is_closed { ", but its change request is closed" } else { "" }.to_owned(),
+    };
     let qualifier = match (verdict.state, verdict.version) {
-        (VerdictState::Passed, _) => format!(" against version {}", verdict.base_version),
+        (VerdictState::Passed, _) => format!(" against version {}{outcome}", verdict.base_version),
+        (_, Some(version)) if verdict.is_unchanged => format!(" already, as version {version}; nothing changed"),
         (VerdictState::Committed | VerdictState::Deployed, Some(version)) => format!(" as version {version}"),
         _ => "; nothing changed".to_owned(),
     };
@@ -95,6 +100,8 @@ fn summarize_authorization(verdict: &Verdict) -> Vec<String> {
         }));
     }
     lines.extend(verdict.attached_assertions.iter().map(|text| format!("Until it is undone: {text}")));
+    let restored = verdict.restored_assertions.iter();
+    lines.extend(restored.map(|own| format!("Again until version {} is undone: {}", own.version, own.text)));
     let detached = verdict.detached_versions.iter();
     lines.extend(detached.map(|version| format!("It ends the assertions that are attached to version {version}.")));
     lines
@@ -167,7 +174,8 @@ fn summarize_context(verdict: &Verdict) -> Vec<String> {
     let events = crate::summarize_first_names(&verdict.events, verdict.event_count)
         .map(|events| format!("Events in force: {events}"));
     let id = verdict.request_id.as_ref();
-    let is_deployable = verdict.edit_hash.is_some() && verdict.state == VerdictState::Passed;
+    let is_pending = verdict.deployed_version.is_none() && !verdict.is_closed;
+    let is_deployable = verdict.edit_hash.is_some() && verdict.state == VerdictState::Passed && is_pending;
     let command = id.filter(|_| is_deployable).map(|id| format!("To deploy exactly this edit: rollout --verdict {id}"));
     [events, id.map(|id| format!("Request ID: {id}")), command].into_iter().flatten().collect()
 }

@@ -7,7 +7,7 @@ use metaroute_analysis::JobOutput;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
 use metaroute_policy::catch_panic;
-use metaroute_protocol::{Blob, BlobId, Configuration, Verdict, VerdictState};
+use metaroute_protocol::{Blob, BlobId, ChangeRequest, Configuration, RequestState, Verdict, VerdictState};
 
 use super::confirmation::Confirmation;
 use super::resolve_task::{ResolveOutput, ResolveStep};
@@ -51,6 +51,8 @@ pub(super) struct Attempt {
     pub(super) policy: Option<Blob>,
     /// False if the merge was refused, or changes the inventory or the assertions.
     pub(super) can_be_parent: bool,
+    /// Whether the merge equals its parent, so that the rollout ends without a version.
+    pub(super) is_unchanged: bool,
     merge: Option<Arc<MergedEdit>>,
     /// The proof, or the completion, once it can start.
     next_step: Option<ResolveStep>,
@@ -164,6 +166,7 @@ impl Attempt {
             Ok(ResolveOutput::Merged(merge)) if self.policy.is_none() => {
                 self.can_be_parent =
                     merge.refusal.is_none() && merge.inventory.is_none() && !merge.changes_assertions();
+                self.is_unchanged = merge.needs_no_version();
                 self.policy = Some(merge.policy.load_blob().clone());
                 (self.next_step, self.merge) = (Some(ResolveStep::Prove(merge.clone())), Some(merge));
             }
@@ -199,6 +202,24 @@ impl Attempt {
         let record =
             Change::ArchiveRecord { key: format_bad_input_key(&rollout.request_id), value: Default::default() };
         Some([self.plan_refusal(rollout, context.state.get_active(), reason), record])
+    }
+
+    /// Ends a rollout that equals the newest version, once it has passed and that version is deployed.
+    pub(super) fn plan_unchanged(&self, state: &State, rollout: &Rollout) -> Vec<Change> {
+        let is_activating = state.rollouts.iter().any(|other| other.record.is_some());
+        let Some(Ok(verdict)) = self.verdict.clone().filter(|_| !is_activating) else { return Vec::new() };
+        let (base_version, version) = (state.get_committed_version(), Some(state.get_committed_version()));
+        let mut verdict =
+            Verdict { state: VerdictState::Deployed, is_unchanged: true, base_version, version, ..verdict };
+        verdict.report.phases.iter_mut().for_each(|phase| phase.version = base_version);
+        let records = self.get_records().list_unchanged_records(base_version).into_iter();
+        let mut changes = Vec::from_iter(records.map(|(key, value)| Change::ArchiveRecord { key, value }));
+        if let Some(request) = rollout.get_change_request().and_then(|id| state.review.find_request(id)) {
+            let request = ChangeRequest { state: RequestState::Applied, version, ..request.clone() };
+            changes.push(Change::ReplaceRequest(encode_json(&request)));
+        }
+        changes.push(Change::FinishRollout { request_id: rollout.request_id.clone(), verdict: encode_json(&verdict) });
+        changes
     }
 
     /// Starts the dry run of a merge that has passed, unless it has a current one. If possible it has the events of `earlier`, the

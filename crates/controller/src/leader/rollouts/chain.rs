@@ -71,7 +71,7 @@ impl Attempt {
 }
 
 impl RolloutQueue {
-    /// Returns the chain, and the changes that refuse rollouts.
+    /// Returns the chain, and the changes that end rollouts without a version.
     pub(super) fn verify_chain<'a>(
         &mut self,
         context: &Context<'a>,
@@ -146,6 +146,14 @@ impl RolloutQueue {
                     (parent == Some(Parent::Version(newest)))
                         .then(|| attempt.plan_refusal(rollout, context.state.get_active(), reason)),
                 );
+                continue;
+            }
+            if attempt.is_unchanged {
+                // A rollout before it may still give it an effect.
+                if chain_length == 0 && parent.is_some() {
+                    refusals.extend(attempt.plan_unchanged(context.state, rollout));
+                }
+                (tip, chain_length) = (None, chain_length + 1);
                 continue;
             }
             let is_in_chain = parent.is_some() && chain_parent.is_some();

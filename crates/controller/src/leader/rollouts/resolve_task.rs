@@ -10,7 +10,7 @@ use super::attempt::Parent;
 use crate::history::HistoryReader;
 use crate::leader::{Environment, Input};
 use crate::resolution::{Content, Edit, MergedEdit, Resolution, VersionRecords};
-use crate::state::{Rollout, State};
+use crate::state::{Rollout, State, decode_findings};
 
 /// Work for another thread.
 #[derive(Clone, Debug)]
@@ -65,6 +65,10 @@ impl ResolveTask {
     fn merge_edit(&self, history: HistoryReader) -> ApiResult<Arc<MergedEdit>> {
         let rollout = self.state.find_rollout(&self.request_id).expect("a task has the state that has its rollout");
         let is_checked = rollout.sources.is_some() && !rollout.needs_check;
+        let mut authorization = rollout.authorization.clone();
+        if let Some(authorization) = authorization.as_mut().filter(|_| !rollout.requires_exact_rollback) {
+            authorization.covered_findings = Some(decode_findings(rollout.covered_findings.as_bytes())?.into());
+        }
         let edit = Edit {
             author: rollout.author.clone(),
             message: rollout.message.clone(),
@@ -76,7 +80,7 @@ impl ResolveTask {
             rollback_version: rollout.rollback_version,
             rollback_inventory: rollout.rollback_inventory,
             requires_exact_rollback: rollout.requires_exact_rollback,
-            authorization: rollout.authorization.clone(),
+            authorization,
             attached_assertions: rollout.attached_assertions.clone(),
             base: rollout.base.clone(),
             expected_version: rollout.expected_version,

@@ -100,12 +100,18 @@ pub(super) fn add_submission(checkout: &mut Checkout, id: &str) -> bool {
     is_new
 }
 
-/// Records that the submission `id` created `version`, or that it never will. Returns whether it has become the base.
-pub(super) fn finish_submission(checkout: &mut Checkout, id: &str, version: Option<u64>) -> bool {
+/// Records that the submission `id` created `version` or changed nothing in it, or that it never will create one.
+/// Returns whether it has become the base.
+pub(super) fn finish_submission(
+    checkout: &mut Checkout,
+    id: &str,
+    (version, is_unchanged): (Option<u64>, bool),
+) -> bool {
     let is_pending = |submission: &CheckoutSubmission| submission.id == id && submission.version.is_none();
     let Some(index) = checkout.submissions.iter().position(is_pending) else { return false };
-    // The retry of an old request can report a version before the base.
-    let is_base = version > Some(checkout.get_recorded_version());
+    // The retry of an old request can report a version before the base. One that changed nothing can report that of the base.
+    let is_base = version > Some(checkout.get_recorded_version())
+        || is_unchanged && version == Some(checkout.get_recorded_version());
     if is_base {
         checkout.submissions[index].version = version;
         checkout.submissions.drain(..index);

@@ -2,7 +2,7 @@
 
 use super::{ClusterArguments, checkout::BaseArguments, submission::Submission, verdict::GateArguments};
 use crate::output::{ExitStatus, Output};
-use metaroute_api::{ErrorKind, RolloutRequest, VerifyRequest, generate_request_id};
+use metaroute_api::{Base, ErrorKind, RolloutRequest, VerifyRequest, generate_request_id};
 use std::path::{Path, PathBuf};
 
 /// The flags of every command that creates a version.
@@ -14,6 +14,9 @@ pub(crate) struct DeploymentArguments {
     /// A retry with the same ID joins this rollout and reports its current state [default: random]
     #[arg(long, value_name = "ID")]
     request_id: Option<String>,
+    /// Make a version even if it changes nothing
+    #[arg(long)]
+    allow_empty: bool,
     #[command(flatten)]
     base: BaseArguments,
     #[command(flatten)]
@@ -57,6 +60,7 @@ impl DeploymentArguments {
                 attached_assertions: self.gate.attached_assertions,
                 overrides: self.gate.overrides.to_overrides(),
                 timeout: self.cluster.timeout,
+                base: Base { allow_empty: self.allow_empty, ..Base::default() },
                 ..change
             };
             rollout.send_request(&client, request).map_err(|mut error| {
@@ -76,7 +80,7 @@ pub(crate) struct RolloutArguments {
     #[arg(required_unless_present = "verdict")]
     policy: Option<PathBuf>,
     /// Deploy the change request that `verify` kept under this ID, with its message and overrides
-    #[arg(long, value_name = "ID", conflicts_with_all = ["policy", "network", "base_version", "message", "attached_assertions", "OverrideArguments"])]
+    #[arg(long, value_name = "ID", conflicts_with_all = ["policy", "network", "base_version", "message", "attached_assertions", "allow_empty", "OverrideArguments"])]
     verdict: Option<String>,
     /// Replace the network inventory in the same version [default: the pulled inventory, if it was edited]
     #[arg(long, value_name = "DIR")]
@@ -104,7 +108,7 @@ pub(crate) struct RollbackArguments {
     #[arg(long, conflicts_with_all = ["dry_run", "attached_assertions", "OverrideArguments"])]
     emergency: bool,
     /// Judge the rollback as `verify` does, and change nothing
-    #[arg(long, conflicts_with_all = ["expect_version", "request_id"])]
+    #[arg(long, conflicts_with_all = ["expect_version", "request_id", "allow_empty"])]
     dry_run: bool,
     #[command(flatten)]
     deployment: DeploymentArguments,
@@ -133,7 +137,7 @@ pub(crate) enum NetworkCommand {
         #[arg(value_name = "DIR")]
         directory: PathBuf,
         /// Judge the inventory as `verify` does, and change nothing
-        #[arg(long, conflicts_with_all = ["expect_version", "request_id"])]
+        #[arg(long, conflicts_with_all = ["expect_version", "request_id", "allow_empty"])]
         dry_run: bool,
         #[command(flatten)]
         deployment: DeploymentArguments,

@@ -264,27 +264,28 @@ impl RecordedRollout {
         let Submission { policy, network, base } = &self.submission;
         let (policy, network, base, request_id) =
             (policy.clone(), network.clone(), base.clone(), self.request_id.clone());
+        let base = Base { allow_empty: request.base.allow_empty, ..base };
         let request = RolloutRequest { policy, network, base, request_id, ..request };
         crate::commands::warnings::print_inventory_warnings(&request);
         let result = client.roll_out(&request);
-        let version = match &result {
-            Ok(verdict) => verdict.version,
-            Err(error) if error.kind == ErrorKind::BadInput && !self.is_retry => None,
+        let outcome = match &result {
+            Ok(verdict) => (verdict.version, verdict.is_unchanged),
+            Err(error) if error.kind == ErrorKind::BadInput && !self.is_retry => (None, false),
             Err(_) => return result,
         };
         // The cluster resolves a submission that stays unconfirmed, so a failure must not hide the verdict.
-        _ = self.record_outcome(version, request.timeout.to_duration());
+        _ = self.record_outcome(outcome, request.timeout.to_duration());
         result
     }
 
-    /// Records that the rollout created `version`, or that it will never create one.
-    fn record_outcome(&self, version: Option<u64>, lock_timeout: Duration) -> anyhow::Result<()> {
+    /// See [`finish_submission`].
+    fn record_outcome(&self, outcome: (Option<u64>, bool), lock_timeout: Duration) -> anyhow::Result<()> {
         let Some(id) = &self.submission.base.submission_id else { return Ok(()) };
         for (directory, paths) in &self.paths.iter().chunk_by(|path| &path.directory) {
             let _lock = lock_directory(directory, lock_timeout)?;
             let mut record = BaseRecord::read_complete(directory)?;
             for path in paths {
-                if record.get_checkout_mut(path.part).is_some_and(|checkout| finish_submission(checkout, id, version)) {
+                if record.get_checkout_mut(path.part).is_some_and(|checkout| finish_submission(checkout, id, outcome)) {
                     match path.part {
                         Part::Policy => record.file_hashes.extend(self.file_hashes.clone()),
                         Part::Inventory => record.network_hash = record.network_hash.and(self.network_hash),

@@ -100,7 +100,7 @@ impl Simulation<'_> {
             return;
         }
         self.models[author].base = self.models[author].local.clone();
-        self.add_version(merged);
+        self.record_verdict(&verdict, merged);
     }
 
     /// Deploys a rule for `prefix` from `source`. The pulled files have the rule afterwards if `is_copied`.
@@ -134,8 +134,16 @@ impl Simulation<'_> {
 
     fn roll_back(&mut self) {
         let version = self.versions.len().saturating_sub(1).max(1);
-        self.cluster.run_json(0, &[&"rollback", &version.to_string(), &"--inventory"]);
-        self.add_version(self.versions[version - 1].clone());
+        let verdict = self.cluster.run_json(0, &[&"rollback", &version.to_string(), &"--inventory"]);
+        self.record_verdict(&verdict, self.versions[version - 1].clone());
+    }
+
+    fn record_verdict(&mut self, verdict: &serde_json::Value, expected: Edits) {
+        match verdict["is_unchanged"] == true {
+            true => assert_eq!(self.versions.last(), Some(&expected)),
+            false => self.add_version(expected),
+        }
+        assert_eq!(verdict["version"], self.versions.len());
     }
 
     fn add_version(&mut self, expected: Edits) {

@@ -1,6 +1,7 @@
 //! Change requests, approvals, emergency rollbacks, attached assertions and the history of actions.
 
 mod approvals;
+mod coverage;
 mod undoing;
 
 use crate::{common::*, fixture::*};
@@ -156,28 +157,6 @@ fn two_engineers_take_an_edit_through_approval_a_merge_and_changes_of_leader() {
 }
 
 #[test]
-fn a_finding_that_the_review_did_not_cover_refuses_the_rollout() {
-    let team = Team::start();
-    let id = team.request_change("ada", &team.block_prefix("10.1.0.0/16 orlonger"), &["--allow-loss"]);
-    let add_prefix = team.edit_file("network/destinations.csv", "10.1.0.0/16", "10.1.5.0/24,sink\n10.1.0.0/16");
-    team.run_json(0, "bob", &["rollout", &add_prefix]);
-    let refusal = team.run_json(1, "bob", &["rollout", "--verdict", &id]);
-    assert_contains(&refusal["reason"], "was reviewed without these findings: the change loses 8 routes");
-
-    // The count is the reviewed one again, but for another prefix.
-    let remove_prefix = team.edit_file("network/destinations.csv", "10.1.0.0/16,sink\n", "");
-    team.run_json(0, "bob", &["rollout", &remove_prefix, "--allow-loss"]);
-    assert_contains(
-        &team.run_json(1, "bob", &["rollout", "--verdict", &id])["reason"],
-        "covered: other routers or prefixes",
-    );
-
-    let policy = get_text(&team.run_json(0, "bob", &["pull", "--verdict", &id, "--out=opened"])["policy"]);
-    team.run_json(0, "bob", &["rollout", "--verdict", &team.request_change("bob", &policy, &["--allow-loss"])]);
-    assert_contains(team.read_policy(), "10.1.0.0/16 orlonger");
-}
-
-#[test]
 fn a_request_with_an_inventory_survives_a_restore_but_needs_a_new_approval() {
     let team = Team::start();
     team.run_json(0, "admin", &["approval", "require", "all"]);
@@ -219,10 +198,10 @@ fn the_list_has_only_the_last_revision_of_each_undeployed_edit() {
     assert_contains(&team.run_json(1, "ada", &["rollout", "--verdict", &ids[1]])["reason"], "is closed");
     team.run_json(0, "ada", &["rollout", &edit, "-m", "One"]);
     assert!(team.list_open_ids().is_empty());
-    assert_contains(
-        &team.run_json(1, "bob", &["rollout", "--verdict", &first])["reason"],
-        "version 2 already has this edit",
-    );
+    let verdict = team.run_json(0, "bob", &["rollout", "--verdict", &first]);
+    assert_eq!([&verdict["is_unchanged"], &verdict["version"]], [&json!(true), &team.read_newest_version()["version"]]);
+    assert_contains(team.run_command("bob", &["verdict", &first]).stdout, "and deployed as version 2.");
+    assert_contains(team.run_command("bob", &["verdict", &ids[1]]).stdout, "its change request is closed");
     assert_contains(team.run_json(2, "bob", &["rollout", "--verdict", "0123"]), "no change request has the ID");
 }
 
@@ -252,4 +231,24 @@ fn concurrent_rollouts_of_one_request_make_one_version() {
     assert_eq!(statuses, [0, 1, 1, 1, 1, 1]);
     assert_eq!(team.run_json(1, "bob", &["rollout", "--verdict", &id])["authorization"]["approvers"], json!(["bob"]));
     assert_eq!(team.read_newest_version()["version"], 2);
+}
+
+#[test]
+fn a_change_without_an_effect_makes_no_version_and_still_becomes_the_base_of_its_directory() {
+    let team = Team::start();
+    let [own, other] = [(); 2].map(|()| team.block_prefix("198.51.100.0/24"));
+    team.run_json(0, "bob", &["rollout", &other]);
+    let network = Path::new(&own).with_file_name("network").display().to_string();
+    for arguments in [&["rollout", &own][..], &["rollout", &own], &["rollback", "2"], &["network", "update", &network]]
+    {
+        let output = team.run_command("ada", arguments).assert_status(0);
+        assert_contains(output.stdout, "deployed already, as version 2; nothing changed");
+    }
+    assert_eq!(team.read_newest_version()["version"], 2);
+
+    fs::write(&own, POLICY).unwrap();
+    assert_eq!(team.run_json(0, "ada", &["rollout", &own])["version"], 3);
+    assert_eq!(team.read_policy(), POLICY);
+    assert_eq!(team.run_json(0, "ada", &["rollout", &own, "--allow-empty"])["version"], 4);
+    assert_eq!(team.run_json(0, "ada", &["rollout", &own, "--assert=reachable"])["version"], 5);
 }

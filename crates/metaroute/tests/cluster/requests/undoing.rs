@@ -26,16 +26,32 @@ fn an_emergency_rollback_accepts_only_what_the_undoing_implies() {
     team.run_json(0, "ada", &["rollback", "4"]);
     let add_prefix = team.edit_file("network/destinations.csv", "10.1.0.0/16", "10.1.5.0/24,sink\n10.1.0.0/16");
     team.run_json(0, "bob", &["rollout", &add_prefix]);
-    team.run_json(0, "admin", &["approval", "require", "all"]);
     let refusal = team.run_json(1, "ada", &["rollback", "5", "--base-version=6", "--emergency"]);
     assert_contains(&refusal["reason"], "do not imply these findings");
-    assert_contains(&team.run_json(1, "ada", &["rollback", "5", "--inventory"])["reason"], "needs a second author");
     team.run_json(0, "ada", &["rollback", "5", "--inventory", "--emergency"]);
     assert_contains(team.run_command("bob", &["history", "--limit=1"]).stdout, "EMERGENCY");
 
+    team.run_json(0, "admin", &["approval", "require", "all"]);
+    assert_contains(&team.run_json(1, "ada", &["rollback", "1"])["reason"], "needs a second author");
     let id = get_text(&team.run_json(0, "ada", &["rollback", "1", "--dry-run", "-m", "Start again"])["request_id"]);
     team.run_json(0, "bob", &["request", "approve", &id]);
     team.run_json(0, "ada", &["rollout", "--verdict", &id]);
+    assert_eq!(team.read_policy(), POLICY);
+    assert_contains(team.run_command("bob", &["history", "--limit=1"]).stdout, "rollback to 1");
+}
+
+#[test]
+fn an_emergency_rollback_cannot_redeploy_what_was_rolled_back() {
+    let team = Team::start();
+    team.run_json(0, "ada", &["rollout", &team.block_prefix("10.1.0.0/16"), "--allow-loss"]);
+    team.run_json(0, "bob", &["rollout", &team.edit_file("main.mr", "\"sink\"", "\"sink\", \"a\"")]);
+    team.run_json(0, "admin", &["approval", "require", "overrides"]);
+    team.run_json(0, "bob", &["rollback", "1", "--base-version=2", "--emergency"]);
+    for arguments in [["2", "--inventory"], ["3", "--inventory"], ["3", "--base-version=4"]] {
+        let refusal = team.run_json(1, "ada", &[&["rollback", "--emergency"][..], &arguments].concat());
+        assert_contains(&refusal["reason"], "would restore what was rolled back by version 4 by bob");
+    }
+    team.run_json(0, "ada", &["rollback", "1", "--inventory", "--emergency"]);
     assert_eq!(team.read_policy(), POLICY);
 }
 
@@ -82,6 +98,17 @@ fn a_second_drain_cannot_return_traffic_to_the_first_until_that_is_undone() {
     assert_eq!(read_assertions(), "avoid name=b # until version 3 is undone\n");
     team.run_json(0, "ada", &["rollback", "1"]);
     assert_eq!(read_assertions(), "");
+
+    let verdict = team.run_json(0, "ada", &["rollback", "4", "--emergency"]);
+    assert_eq!(verdict["restored_assertions"], json!([{"version": 3, "text": "avoid name=b"}]));
+    let id = get_text(&team.run_json(0, "ada", &["rollback", "3", "--dry-run"])["request_id"]);
+    team.run_json(0, "bob", &["rollout", "--verdict", &id]);
+    assert_eq!(
+        read_assertions(),
+        "avoid name=b # until version 3 is undone\navoid name=a # until version 2 is undone\n"
+    );
+    team.run_json(0, "ada", &["rollback", "4"]);
+    assert_eq!(read_assertions(), "avoid name=b # until version 3 is undone\n");
 }
 
 #[test]
@@ -99,5 +126,7 @@ fn a_drain_by_a_cell_is_undone_by_its_old_value_and_not_by_a_third() {
     team.run_json(0, "ada", &["rollout", &set_cost(1, 70), "--assert=avoid name=a"]);
     assert_contains(team.run_json(2, "admin", &["assertions", "detach", "2"]), "no assertion is attached");
     team.run_json(0, "admin", &["assertions", "detach", "5"]);
+    team.run_json(0, "bob", &["rollout", &team.block_prefix("198.51.100.0/24")]);
+    team.run_json(0, "bob", &["rollback", "5", "--inventory"]);
     assert_eq!(read_assertions(), "");
 }
