@@ -5,7 +5,6 @@ use crate::classes::Exception;
 use crate::difference::Difference;
 use crate::graph::Graph;
 use crate::recheck::recheck_table;
-use crate::simd::Word;
 use crate::table::{FIRST_ARC_SLOT, Findings};
 use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Table, Totals};
 use itertools::Itertools;
@@ -13,7 +12,7 @@ use metaroute_network::ArcId;
 use rayon::prelude::*;
 use std::borrow::Cow;
 use std::sync::atomic::{AtomicIsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 
 /// One block in this many is rechecked.
 const RECHECK_BLOCK_INTERVAL: usize = 32;
@@ -33,8 +32,6 @@ const MIN_FRESH_COST: usize = 4096;
 const EXCEPTION_BUDGET_DIVISOR: usize = 32;
 /// Classes are ordered by their reach only if at least one router in this many is in a level of the schedule.
 const MIN_LEVEL_FRACTION: usize = 8;
-/// The most route buffers that are kept between runs. Their page faults would take longer than a small repair.
-const MAX_SPARE_BUFFER_COUNT: usize = 2;
 
 /// An audited table, and the number of route changes that led to it.
 pub(crate) type ClassResult = (Arc<Table>, u64);
@@ -232,11 +229,7 @@ impl<'a> ParallelRun<'a> {
         let lock_idle_blocks = || self.idle_blocks.lock().expect("no thread panics with the lock");
         let run_block = |(index, class_ids): (usize, &[ClassId])| {
             let idle_block = lock_idle_blocks().pop();
-            let mut block = idle_block.unwrap_or_else(|| {
-                let mut block = Block::new(self.model, self.graph);
-                block.replace_route_buffer(lock_spare_buffers().pop().unwrap_or_default());
-                block
-            });
+            let mut block = idle_block.unwrap_or_else(|| Block::from_spare(self.model, self.graph));
             let results = run(&mut block, index, class_ids);
             lock_idle_blocks().push(block);
             results
@@ -266,13 +259,7 @@ impl<'a> ParallelRun<'a> {
 
 impl Drop for ParallelRun<'_> {
     fn drop(&mut self) {
-        let (blocks, mut buffers) = (self.idle_blocks.get_mut().into_iter().flatten(), lock_spare_buffers());
-        let free_count = MAX_SPARE_BUFFER_COUNT - buffers.len();
-        buffers.extend(blocks.take(free_count).map(|block| block.replace_route_buffer(Vec::new())));
+        let blocks = self.idle_blocks.get_mut().into_iter().flat_map(|blocks| blocks.drain(..));
+        blocks.for_each(|block| block.store_spare(self.model, self.graph));
     }
-}
-
-fn lock_spare_buffers() -> MutexGuard<'static, Vec<Vec<Word>>> {
-    static BUFFERS: Mutex<Vec<Vec<Word>>> = Mutex::new(Vec::new());
-    BUFFERS.lock().unwrap_or_else(PoisonError::into_inner)
 }

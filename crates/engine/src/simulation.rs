@@ -145,7 +145,7 @@ impl Simulation {
             (IndexSet::from_iter(routes.iter().map(get_class)), vec![Vec::new(); routes.len()]);
         let mut block = None;
         for class_ids in Vec::from_iter(class_ids).chunks(LANE_COUNT) {
-            let block = block.get_or_insert_with(|| Block::new(model, graph));
+            let block = block.get_or_insert_with(|| Block::from_spare(model, graph));
             let tables: Vec<_> = class_ids.iter().map(|class| self.tables[class.index()].clone()).collect();
             block.load_overlay((model, graph), (&self.classes, class_ids), Arc::new(tables), u64::MAX);
             for (route, result) in routes.iter().zip(&mut results) {
@@ -154,6 +154,7 @@ impl Simulation {
                 }
             }
         }
+        block.into_iter().for_each(|block| block.store_spare(model, graph));
         results
     }
 

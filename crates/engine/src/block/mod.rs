@@ -19,6 +19,7 @@ mod protocol;
 mod repair;
 mod route_tests;
 mod sampling;
+mod spares;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -83,21 +84,9 @@ struct State {
 }
 
 impl State {
-    fn reset(&mut self, offered_lanes: LaneMask) {
-        self.changes.clear();
-        self.offered_lanes.fill([offered_lanes; 2]);
-        self.withdrawn_lanes.fill(0);
-        self.worklist.phase = LAST_PHASE;
-        self.change_counts = LaneCounts::ZERO;
-        (self.is_dense, self.has_no_routes) = (false, false);
-    }
-}
-
-impl Block {
-    pub(crate) fn new(model: &Model, graph: &Graph) -> Self {
+    fn new(model: &Model, graph: &Graph) -> Self {
         let node_count = graph.routers.len();
-        let inputs = Inputs::new(model, graph);
-        let state = State {
+        Self {
             routes: Vec::new(),
             scratch: vec![Word([0; LANE_COUNT]); 2 * model.layout.word_count + model.layout.key_word_count],
             worklist: Worklist::new(node_count),
@@ -112,7 +101,26 @@ impl Block {
             is_dense: false,
             has_no_routes: false,
             overlay: None,
-        };
+        }
+    }
+
+    fn reset(&mut self, offered_lanes: LaneMask) {
+        self.changes.clear();
+        self.offered_lanes.fill([offered_lanes; 2]);
+        self.withdrawn_lanes.fill(0);
+        self.worklist.phase = LAST_PHASE;
+        self.change_counts = LaneCounts::ZERO;
+        (self.is_dense, self.has_no_routes) = (false, false);
+    }
+}
+
+impl Block {
+    pub(crate) fn new(model: &Model, graph: &Graph) -> Self {
+        Self::from_state(model, graph, State::new(model, graph))
+    }
+
+    fn from_state(model: &Model, graph: &Graph, state: State) -> Self {
+        let inputs = Inputs::new(model, graph);
         Self { instruction_set: InstructionSet::list_supported()[0], inputs, state, snapshot: Default::default() }
     }
 

@@ -101,6 +101,10 @@ impl Overlay {
             extension_count: 0,
         }
     }
+
+    pub(super) fn release_table(&mut self) {
+        self.table = Arc::new(Vec::new());
+    }
 }
 
 impl Block {

@@ -62,12 +62,12 @@ impl Compute {
         inputs: mpsc::Sender<Input>,
     ) -> anyhow::Result<Self> {
         let thread_share = compute_thread_share(config)?;
-        let thread_count = config.settings.thread_count.map_or(thread_share, usize::from);
+        let thread_count = config.settings.thread_count.map_or(thread_share, |count| thread_share.min(count.get()));
         let routing = Routing::new(options.id.to_shard(), options.boot_id, caches.clone());
         // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (channel(), inputs.clone());
         // rayon aborts the process if a panic leaves `run_routing`, so a worker never sends heartbeats without routing.
-        configure_pool("routing", thread_count.min(thread_share))
+        configure_pool("routing", thread_count)
             .start_handler(|_| set_panic_caught(true))
             .build()?
             .spawn(move || run_routing(routing, &receiver, &outputs));
@@ -173,7 +173,7 @@ fn configure_pool(name: &'static str, thread_count: usize) -> ThreadPoolBuilder 
     ThreadPoolBuilder::new().num_threads(thread_count).thread_name(move |index| format!("{name}-{index}"))
 }
 
-/// All workers converge at the same time, so routing threads beyond this share only add context switches.
+/// All workers converge at the same time, so threads beyond this share only add context switches and working memory.
 fn compute_thread_share(config: &ClusterConfig) -> anyhow::Result<usize> {
     let core_count = std::thread::available_parallelism()?.get();
     let local_worker_count = config.get_nodes(Role::Worker).filter(|node| node.data_directory.is_some()).count();
