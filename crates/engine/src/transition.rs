@@ -74,7 +74,8 @@ impl Simulation {
                 None if is_rollout => table.routed_count(),
                 _ => change_count,
             };
-            let merged = MergedTables::new(destinations, |destination| Some(&find_old_table(destination)?.table));
+            let compared = if Arc::ptr_eq(&classes, &self.classes) { &destinations[..1] } else { destinations };
+            let merged = MergedTables::new(compared, |destination| Some(&find_old_table(destination)?.table));
             let change_count = merged.count_route_changes(destinations.len(), change_count, &table);
             (table, change_count)
         };

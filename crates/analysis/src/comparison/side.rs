@@ -72,7 +72,10 @@ impl Side {
 
     /// Returns the side of `simulation`, which has another policy on the same network and destinations.
     pub(super) fn apply_policy(&self, simulation: &Simulation, progress: &Progress) -> Self {
-        Self::from_index(simulation, self.index.clone(), Some(self), &[], progress)
+        match self.classes.apply_policy(simulation, create_parent_test(simulation), progress) {
+            Some(classes) => Self::from_classes(self.index.clone(), classes),
+            None => Self::from_index(simulation, self.index.clone(), Some(self), &[], progress),
+        }
     }
 
     /// Returns the result of [`Self::new`] with no base, and with the summaries of this side that still hold. The
@@ -100,10 +103,7 @@ impl Side {
         extra_destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
-        let network = simulation.model().network();
-        let all_routers = network.list_routers().collect_vec();
-        let live_count = all_routers.iter().filter(|&&router| network.is_router_live(router)).count() as u64;
-        let needs_parent = |table: &Table| table.routed_count() < live_count;
+        let needs_parent = create_parent_test(simulation);
         let classes = (0..)
             .map(ClassId)
             .zip(simulation.classes().iter())
@@ -114,6 +114,11 @@ impl Side {
         let simulations =
             PacketClasses::add_covering_simulation(simulation, &index.checks.tree, destinations, previous, progress);
         let classes = PacketClasses::new(simulations, &index.checks.tree, &index.checks.owners, needs_parent);
+        Self::from_classes(index, classes)
+    }
+
+    fn from_classes(index: Arc<NetworkIndex>, classes: PacketClasses) -> Self {
+        let all_routers = classes.network().list_routers().collect();
         let summaries = std::iter::repeat_with(OnceLock::new).take(classes.len()).collect();
         Self { index, classes, all_routers, summaries, traffic: OnceLock::new(), route_counts: OnceLock::new() }
     }
@@ -170,15 +175,15 @@ impl Side {
     /// This side must be a result of the [`Self::apply_policy`] of `old`.
     pub(super) fn list_relevant_prefixes(&self, old: &Self) -> Vec<PrefixPair> {
         let (network, mut prefixes) = (self.classes.network(), Vec::new());
-        let get_classes = |&destination: &DestinationId| (old.get_class(destination), self.get_class(destination));
-        let route_classes = self.classes.simulations[0].classes().iter();
-        for group in
-            route_classes.flat_map(|members| members.chunk_by(|left, right| get_classes(left) == get_classes(right)))
-        {
-            let (old_class, class) = get_classes(&group[0]);
-            let has_no_violation =
-                old.summaries[old_class as usize].get().is_some_and(|summary| summary.violations.is_empty());
-            if !(has_no_violation && self.classes.has_same_tables(class, &old.classes, old_class)) {
+        let get_classes = |&destination: &DestinationId| [old.get_class(destination), self.get_class(destination)];
+        let is_relevant = |[old_class, class]: [PacketClassId; 2]| {
+            old.summaries[old_class as usize].get().is_none_or(|summary| !summary.violations.is_empty())
+                || !self.classes.has_same_tables(class, &old.classes, old_class)
+        };
+        let route_classes = self.classes.select_route_classes(&old.classes, is_relevant);
+        let members = route_classes.map(|class| self.classes.simulations[0].classes().get_destinations(class));
+        for group in members.flat_map(|members| members.chunk_by(|left, right| get_classes(left) == get_classes(right))) {
+            if is_relevant(get_classes(&group[0])) {
                 prefixes.extend(
                     group.iter().map(|&id| PrefixPair { prefix: network.get_prefix(id), destinations: [Some(id); 2] }),
                 );
@@ -242,6 +247,13 @@ impl Side {
         let destinations = self.classes.simulations[0].classes().iter().flatten().copied().collect_vec();
         Groups::new(&destinations, |&destination| self.get_class(destination))
     }
+}
+
+/// Returns the test whether a live router has no route in a table of `simulation`, and so forwards by a covering one.
+fn create_parent_test(simulation: &Simulation) -> impl Fn(&Table) -> bool + Copy {
+    let network = simulation.model().network();
+    let live_count = network.list_routers().filter(|&router| network.is_router_live(router)).count() as u64;
+    move |table| table.routed_count() < live_count
 }
 
 #[cfg(test)]

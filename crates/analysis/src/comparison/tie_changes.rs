@@ -104,11 +104,12 @@ impl TieChanges {
             })
         };
         let paths = demands.iter().map(trace_demand).collect_vec();
-        let neighbors = [OLD, NEW].map(|side| {
+        let list_neighbors = |side: usize| {
             let own = paths.iter().flat_map(|paths| &paths[side]).map(|&(route, _)| route);
             let others = paths.iter().flat_map(|paths| &paths[1 - side]).filter_map(|&(_, route)| route);
             list_best_neighbors(sides[side], &own.chain(others).collect_vec())
-        });
+        };
+        let neighbors: [_; 2] = rayon::join(|| list_neighbors(OLD), || list_neighbors(NEW)).into();
         Self([OLD, NEW].map(|side| {
             let find_change = |(&(destination, demand), paths): (&(_, metaroute_network::Demand), &[Vec<_>; 2])| {
                 // A router that gains or loses its route has no tie to compare.

@@ -28,8 +28,8 @@ pub(crate) struct PacketClasses {
     /// The simulation of a slice, then that of any destinations of other slices that cover its own.
     pub(crate) simulations: Vec<Simulation>,
     /// By [`find_position`].
-    ids: Vec<PacketClassId>,
-    classes: Vec<PacketClass>,
+    ids: Arc<[PacketClassId]>,
+    classes: Arc<[PacketClass]>,
     owners: Arc<Owners>,
     /// By class if routes cross iBGP sessions, and otherwise empty.
     dead_ends: Vec<OnceLock<Vec<DeadEnd>>>,
@@ -95,9 +95,55 @@ impl PacketClasses {
                 classes.len() as PacketClassId - 1
             });
         }
+        Self::from_classes(simulations, ids.into(), classes.into(), owners)
+    }
+
+    fn from_classes(
+        simulations: Vec<Simulation>,
+        ids: Arc<[PacketClassId]>,
+        classes: Arc<[PacketClass]>,
+        owners: &Arc<Owners>,
+    ) -> Self {
         let overlay = simulations[0].model().bindings().find_session_overlay();
         let dead_ends = vec![OnceLock::new(); overlay.map_or(0, |_| classes.len())];
         Self { simulations, ids, classes, owners: owners.clone(), dead_ends }
+    }
+
+    /// Returns the classes of `simulation`, which has another policy, if they are known to equal these. That visits no
+    /// destination.
+    pub(crate) fn apply_policy(
+        &self,
+        simulation: &Simulation,
+        needs_parent: impl Fn(&Table) -> bool,
+        progress: &Progress,
+    ) -> Option<Self> {
+        let has_same_classes = |old: &Simulation, new: &Simulation| {
+            let has_same_parent = |class| needs_parent(old.get_table(class)) == needs_parent(new.get_table(class));
+            std::ptr::eq(old.classes(), new.classes()) && ClassId::list_first(old.classes().len()).all(has_same_parent)
+        };
+        has_same_classes(&self.simulations[0], simulation).then_some(())?;
+        let mut simulations = vec![simulation.clone()];
+        if let Some(old) = self.simulations.get(1) {
+            let destinations = old.classes().iter().flatten().copied().sorted_unstable().collect_vec();
+            let new = derive_simulation(Some(old), simulation.model().clone(), &destinations, progress).0;
+            simulations.push(has_same_classes(old, &new).then_some(new)?);
+        }
+        Some(Self::from_classes(simulations, self.ids.clone(), self.classes.clone(), &self.owners))
+    }
+
+    /// Returns the route classes of the slice that may have a packet class that `is_selected`. That takes a class of `old` and
+    /// one of these.
+    pub(crate) fn select_route_classes(
+        &self,
+        old: &Self,
+        is_selected: impl Fn([PacketClassId; 2]) -> bool,
+    ) -> impl Iterator<Item = ClassId> {
+        let is_shared = Arc::ptr_eq(&self.ids, &old.ids);
+        let mut flags = vec![!is_shared; self.simulations[0].classes().len()];
+        for (_, class) in (0..).zip(&*self.classes).filter(|&(id, _)| is_shared && is_selected([id; 2])) {
+            flags.get_mut(class.table_index as usize).into_iter().for_each(|flag| *flag = true);
+        }
+        flags.into_iter().positions(|flag| flag).map(ClassId::from_index)
     }
 
     pub(crate) fn len(&self) -> usize {
