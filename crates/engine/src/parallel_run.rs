@@ -25,7 +25,7 @@ const MIN_RECHECK_SAMPLE_COUNT: usize = 32;
 /// Repairs stop when they have cost more than they saved by the run of one block, and of one more in this many.
 const MAX_LOSS_FRACTION: usize = 32;
 /// A block from empty tables takes as long for this many arcs as a repair does for one extension.
-const ARCS_PER_REPAIR_EXTENSION: usize = 4;
+const ARCS_PER_REPAIR_EXTENSION: usize = 3;
 /// On a network with fewer arcs, neither way takes long.
 const MIN_FRESH_COST: usize = 4096;
 /// The budget of the repair of an exception is the number of arcs divided by this.

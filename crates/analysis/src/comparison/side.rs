@@ -182,7 +182,8 @@ impl Side {
         };
         let route_classes = self.classes.select_route_classes(&old.classes, is_relevant);
         let members = route_classes.map(|class| self.classes.simulations[0].classes().get_destinations(class));
-        for group in members.flat_map(|members| members.chunk_by(|left, right| get_classes(left) == get_classes(right))) {
+        for group in members.flat_map(|members| members.chunk_by(|left, right| get_classes(left) == get_classes(right)))
+        {
             if is_relevant(get_classes(&group[0])) {
                 prefixes.extend(
                     group.iter().map(|&id| PrefixPair { prefix: network.get_prefix(id), destinations: [Some(id); 2] }),

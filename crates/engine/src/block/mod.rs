@@ -8,6 +8,7 @@
 mod audit;
 mod export;
 mod extend;
+mod in_place;
 mod inputs;
 mod interpreter;
 mod kernel;
@@ -77,6 +78,8 @@ struct State {
     change_counts: LaneCounts,
     /// Whether the block converges in phases from empty tables, so that most nodes act in the order of their indexes.
     is_dense: bool,
+    /// Whether the block is repaired [in place](in_place), which counts no route changes.
+    is_in_place: bool,
     /// Set by a probe, which leaves every lane of `routes` prohibited.
     has_no_routes: bool,
     /// Set during a repair, in which only some of `routes` are valid.
@@ -99,6 +102,7 @@ impl State {
             changes: NodeLanes::new(node_count),
             change_counts: LaneCounts::ZERO,
             is_dense: false,
+            is_in_place: false,
             has_no_routes: false,
             overlay: None,
         }
@@ -110,7 +114,7 @@ impl State {
         self.withdrawn_lanes.fill(0);
         self.worklist.phase = LAST_PHASE;
         self.change_counts = LaneCounts::ZERO;
-        (self.is_dense, self.has_no_routes) = (false, false);
+        (self.is_dense, self.is_in_place, self.has_no_routes) = (false, false, false);
     }
 }
 

@@ -46,7 +46,7 @@ impl SlotTable for Vec<Arc<Table>> {
 pub(super) struct Overlay {
     pub(super) table: Arc<dyn SlotTable>,
     pub(super) statuses: Vec<NodeStatus>,
-    /// The nodes that have a restored lane.
+    /// The nodes that have a restored or an outdated lane.
     pub(super) nodes: Vec<NodeIndex>,
     /// The restored routes. One whose path has become prohibited has a slot but no weight. Row 0 has no routes.
     old_routes: Vec<Word>,
@@ -69,6 +69,8 @@ pub(super) struct NodeStatus {
     restored: LaneMask,
     pub(super) resident: LaneMask,
     pub(super) expanded: LaneMask,
+    /// See [`super::in_place`].
+    pub(super) outdated: LaneMask,
 }
 
 /// One step in restoring `lanes` of `node`.
@@ -100,6 +102,13 @@ impl Overlay {
             active_lanes: 0,
             extension_count: 0,
         }
+    }
+
+    #[inline]
+    pub(super) fn mark_outdated(&mut self, node: NodeIndex, lanes: LaneMask) {
+        let status = &mut self.statuses[node as usize];
+        self.nodes.extend((status.restored | status.outdated == 0).then_some(node));
+        status.outdated |= lanes;
     }
 
     pub(super) fn release_table(&mut self) {
@@ -163,27 +172,48 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
     #[inline(always)]
     pub(super) fn prepare_node(self, state: &mut State, node: NodeIndex, lanes: LaneMask) -> LaneMask {
         let Some(overlay) = &mut state.overlay else { return lanes };
-        let missing = lanes & overlay.active_lanes & !overlay.statuses[node as usize].expanded;
+        let edge_count = self.graph.outgoing.get_range(node).len();
+        let missing = self.charge_lanes(overlay, edge_count, lanes & !overlay.statuses[node as usize].expanded);
         if missing != 0 {
-            let cost =
-                (self.graph.outgoing.get_range(node).len() * LANE_COUNT) as u64 / u64::from(missing.count_ones());
-            self.add_to_lanes(&mut overlay.costs, missing, cost);
-            overlay.active_lanes &= !self.simd.compare_less(&Word([overlay.budget; LANE_COUNT]), &overlay.costs);
-            self.expand_node(overlay, (&mut state.routes, &mut state.scratch), node, missing & overlay.active_lanes);
+            self.expand_node(overlay, (&mut state.routes, &mut state.scratch), node, missing);
         }
         lanes & overlay.active_lanes
     }
 
-    #[inline(never)]
+    /// Adds `edge_count` to the costs of `lanes`, and returns those that have not been abandoned.
+    #[inline(always)]
+    pub(super) fn charge_lanes(self, overlay: &mut Overlay, edge_count: usize, lanes: LaneMask) -> LaneMask {
+        let lanes = lanes & overlay.active_lanes;
+        if lanes != 0 {
+            let cost = (edge_count * LANE_COUNT) as u64 / u64::from(lanes.count_ones());
+            self.add_to_lanes(&mut overlay.costs, lanes, cost);
+            overlay.active_lanes &= !self.simd.compare_less(&Word([overlay.budget; LANE_COUNT]), &overlay.costs);
+        }
+        lanes & overlay.active_lanes
+    }
+
+    #[inline(always)]
     pub(super) fn expand_node(
+        self,
+        overlay: &mut Overlay,
+        buffers: (&mut [Word], &mut [Word]),
+        node: NodeIndex,
+        lanes: LaneMask,
+    ) {
+        overlay.statuses[node as usize].expanded |= lanes;
+        overlay.extension_count += 2 * self.graph.outgoing.get_range(node).len();
+        self.load_neighbors(overlay, buffers, node, lanes);
+    }
+
+    /// Makes `lanes` of `node` and of all its neighbors resident.
+    #[inline(never)]
+    pub(super) fn load_neighbors(
         self,
         overlay: &mut Overlay,
         (routes, scratch): (&mut [Word], &mut [Word]),
         node: NodeIndex,
         lanes: LaneMask,
     ) {
-        overlay.statuses[node as usize].expanded |= lanes;
-        overlay.extension_count += 2 * self.graph.outgoing.get_range(node).len();
         self.simd.vectorize(
             #[inline(always)]
             || {
@@ -257,7 +287,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         if lanes == 0 {
             return;
         }
-        nodes.extend((status.restored == 0).then_some(node));
+        nodes.extend((status.restored | status.outdated == 0).then_some(node));
         status.restored |= lanes;
         let mut imported = 0;
         match self.graph.properties.get(node as usize) {

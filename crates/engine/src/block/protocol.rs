@@ -61,8 +61,10 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             } else {
                 return;
             };
-            if lanes != 0 {
-                self.advertise(state, node, lanes, reach);
+            match lanes {
+                0 => {}
+                _ if state.is_in_place => self.advertise_changes(state, node, lanes, reach),
+                _ => self.advertise(state, node, lanes, reach),
             }
         }
     }

@@ -34,7 +34,8 @@ pub(crate) struct Outcome {
 
 impl Block {
     /// Repairs and audits the table of each of `class_ids`, on a `graph` that hosts every router. Returns `None` for a
-    /// class that expands more than `budget` edges, each weighted by the class's share of the lanes.
+    /// class that expands more than `budget` edges, each weighted by the class's share of the lanes. With a `difference`
+    /// and a `budget` below the maximum, it counts no route changes.
     pub(crate) fn repair_tables(
         &mut self,
         (model, graph): (&Model, &Graph),
@@ -55,13 +56,20 @@ impl Block {
         let mut candidates = Vec::new();
         if let Some(difference) = difference {
             let (prefixes, changes) = difference.list_block_changes(class_ids);
+            let (is_in_place, mut edited) = (budget < u64::MAX && difference.has_spreads(), Vec::new());
             for (change, lanes) in changes {
                 metaroute_policy::poll_cancellation();
                 let node = graph.get_node(change.receiver);
                 let [selected, better] = self.assess_change((model, graph), (difference, &prefixes), change, lanes);
-                self.request_withdrawal(node, selected);
+                match is_in_place && change.is_edited {
+                    true => edited.extend((selected != 0).then_some((node, selected))),
+                    false => self.request_withdrawal(node, selected),
+                }
                 self.request_reselection(node, better);
                 candidates.push((node, change.slot, lanes));
+            }
+            if is_in_place {
+                self.audit_outdated_routes((model, graph), difference, edited);
             }
         }
         self.converge(model, graph);
@@ -177,7 +185,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
 
     /// Returns those of `lanes` in which a candidate is better than the route of `node`, and those in which none equals it.
     #[inline(always)]
-    fn check_candidates(
+    pub(super) fn check_candidates(
         self,
         routes: &[Word],
         scratch: &mut [Word],

@@ -36,14 +36,15 @@ impl Block {
     }
 
     /// Returns the ties that an audited repair may have changed: those of the `changed` candidates, and those of the arcs
-    /// into and out of each router that has been expanded.
+    /// into and out of each router that has been expanded or outdated.
     pub(super) fn list_repaired_ties(&mut self, model: &Model, graph: &Graph, changed: &[Candidate]) -> Vec<TieUpdate> {
         let (network, bundles, mut arcs) = (model.network(), &graph.format.bundles, Vec::new());
         let Some(overlay) = self.state.overlay.as_ref().filter(|_| !bundles.items.is_empty()) else {
             return Vec::new();
         };
         for &node in &overlay.nodes {
-            let lanes = overlay.statuses[node as usize].expanded & overlay.active_lanes;
+            let status = overlay.statuses[node as usize];
+            let lanes = (status.expanded | status.outdated) & overlay.active_lanes;
             if lanes != 0 {
                 arcs.extend(bundles.list_adjacent_bits(network, graph.get_router(node)).map(|bit| (bit, lanes)));
             }

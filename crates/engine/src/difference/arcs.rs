@@ -1,6 +1,7 @@
 //! Finds the changed arcs, and lowers what remains of the guards of the policy for each.
 
 use super::class_filter::{Filter, Properties};
+use super::spread::SpreadTable;
 use super::{ArcChange, Budget, Guard, GuardId, UNCONDITIONAL};
 use crate::compile::{Extensions, PrefixTests, Test};
 use crate::model::Change;
@@ -40,6 +41,8 @@ pub(super) struct ArcDifference {
     pub(super) properties: Properties,
     /// The prefix lists that the guards read, and those of `originate` if a filter evaluates it.
     pub(super) lists: Vec<PrefixList>,
+    /// `None` if no arc is edited, the topologies differ, or the weights depend on an overlay.
+    pub(super) spreads: Option<SpreadTable>,
     /// What it has cost of a [`Budget`].
     node_count: usize,
 }
@@ -83,7 +86,7 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
         counts_hops: (0..new.layout.registers.len()).map(is_hop_count).collect(),
     };
     let parts = new.functions.list_changed_parts(&old.functions, translation);
-    let mut changes = Vec::new();
+    let (mut changes, mut statements) = (Vec::new(), HashMap::default());
     let is_candidate = find_candidate_arcs(change, new);
     let mut has_candidate = vec![false; new.network().router_count()];
     for arc in is_candidate.iter().positions(|&is_candidate| is_candidate) {
@@ -97,9 +100,12 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
             let is_usable = is_usable(new, arc);
             let (mut is_unconditional, mut ids) = (old_arc.is_some() != is_usable, PredicateIds::new());
             if let Some(old_arc) = old_arc.filter(|_| is_usable) {
-                for &(part, ..) in
+                for &(part, old_part, new_part) in
                     parts.iter().filter(|(_, old, new)| old.get_statement(old_arc) != new.get_statement(arc))
                 {
+                    for statement in [old_part.get_statement(old_arc), new_part.get_statement(arc)] {
+                        statements.insert((part, statement.fingerprint()), &**statement);
+                    }
                     is_unconditional |= !change.has_same_inputs(part, [old_arc, arc]);
                     let (guard, read) = (&change.programs.parts[part], new.bound.read_arc(arc));
                     ids.extend(builder.specializer.specialize_guard(guard, &new.bound.translator, &read));
@@ -107,10 +113,15 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
             }
             if is_unconditional || !ids.is_empty() {
                 let guard = if is_unconditional { UNCONDITIONAL } else { builder.build_guard(ids, budget)? };
-                changes.push(ArcChange { receiver, slot, guard, is_usable });
+                let is_edited = is_usable && old_arc.is_some();
+                changes.push(ArcChange { receiver, slot, guard, is_usable, is_edited });
             }
         }
     }
+    let has_overlay = [old, new].iter().any(|model| model.bindings().overlay().is_some());
+    let spreads = (!statements.is_empty() && translation.is_identity() && !has_overlay).then(|| {
+        SpreadTable::new(is_candidate.len(), statements.into_iter().map(|((part, _), statement)| (part, statement)))
+    });
     let create_guard = |(test, filter, requires_origin)| Guard { test, filter, requires_origin, changes: Vec::new() };
     let mut guards = builder.guards.drain(..).map(create_guard).collect_vec();
     changes.into_iter().for_each(|change| guards[change.guard as usize].changes.push(change));
@@ -121,7 +132,8 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
     let origination_lists = properties.reads_originations().then(|| new.bound.translator.list_origination_lists());
     let lists =
         lists.chain(origination_lists.into_iter().flatten()).unique_by(|list| list.fact_key()).cloned().collect();
-    Some(ArcDifference { programs, guards, prefix_tests, properties, lists, node_count: initial_budget - budget.0 })
+    let node_count = initial_budget - budget.0;
+    Some(ArcDifference { programs, guards, prefix_tests, properties, lists, spreads, node_count })
 }
 
 pub(super) fn is_usable(model: &Model, arc: ArcId) -> bool {

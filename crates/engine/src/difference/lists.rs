@@ -4,7 +4,7 @@
 //! of the rules cover the remaining difference, between the old and the new rules with the new lists.
 
 use super::arcs::is_usable;
-use super::{ArcChange, Budget, UNCONDITIONAL};
+use super::{ArcChange, Budget};
 use crate::compile::{Leaf, LeafClasses, StatementSearch};
 use crate::table::FIRST_ARC_SLOT;
 use crate::translation::Translation;
@@ -112,8 +112,7 @@ fn list_readers(
         for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(receiver)) {
             let Some(old_arc) = translation.find_old_arc(arc) else { continue };
             for &index in parts.iter().flat_map(|(ids, results)| &results[ids[old_arc.index()] as usize]) {
-                let (readers, change) =
-                    (&mut changes[index as usize], ArcChange { receiver, slot, guard: UNCONDITIONAL, is_usable: true });
+                let (readers, change) = (&mut changes[index as usize], ArcChange::new(receiver, slot));
                 if is_usable(old, old_arc) && is_usable(new, arc) && readers.last() != Some(&change) {
                     budget.charge_nodes(1)?;
                     readers.push(change);

@@ -5,8 +5,9 @@ mod class_filter;
 mod lists;
 mod originations;
 mod overlay;
+mod spread;
 
-use crate::compile::{Layout, PrefixInputs, Test};
+use crate::compile::{PrefixInputs, Test};
 use crate::model::Change;
 use crate::simd::LaneMask;
 use crate::table::FIRST_ARC_SLOT;
@@ -18,9 +19,10 @@ use class_filter::{Filter, OpenGuards};
 use foldhash::HashMap;
 use itertools::Itertools;
 use lists::ListDifference;
-use metaroute_network::{DestinationId, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_policy::{Signatures, poll_cancellation};
 use smallvec::SmallVec;
+pub(crate) use spread::Spread;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// An index into [`ArcDifference::guards`].
@@ -38,6 +40,15 @@ pub(crate) struct ArcChange {
     pub(crate) slot: u32,
     guard: GuardId,
     is_usable: bool,
+    /// Whether both models can use the arc, and only the registers of [`ArcDifference::spreads`] differ after it.
+    pub(crate) is_edited: bool,
+}
+
+impl ArcChange {
+    /// Returns a change of any kind, for all routes over a usable arc.
+    fn new(receiver: RouterId, slot: u32) -> Self {
+        Self { receiver, slot, guard: UNCONDITIONAL, is_usable: true, is_edited: false }
+    }
 }
 
 struct Guard {
@@ -51,7 +62,8 @@ struct Guard {
 
 /// The difference as it affects some destinations, each of which represents the class with its index.
 pub(crate) struct Difference<'a> {
-    layout: &'a Layout,
+    /// The old one, then the new one.
+    models: [&'a Model; 2],
     arcs: Arc<ArcDifference>,
     /// Those of the classes, for [`ArcDifference::lists`].
     signatures: Signatures,
@@ -77,7 +89,7 @@ impl<'a> Difference<'a> {
     /// Returns `None` if the weights or the ties of the two models cannot be compared, or if finding the difference would cost a large
     /// part of a run from empty tables, which extends each block over each arc several times.
     pub(crate) fn new(
-        old: &Model,
+        old: &'a Model,
         new: &'a Model,
         translation: &Translation,
         destinations: &[DestinationId],
@@ -97,7 +109,7 @@ impl<'a> Difference<'a> {
         let change = Change::new(old, &new.bound, translation, arcs.programs.clone());
         let lists = ListDifference::new([old, new], translation, &prefixes, &mut budget)?;
         let origins = originations::compare_originations(&change, destinations, &signatures, &lists);
-        let mut difference = Self { layout: &new.layout, arcs, signatures, open_guards, lists, origins };
+        let mut difference = Self { models: [old, new], arcs, signatures, open_guards, lists, origins };
         difference.add_rival_origins(&change, destinations);
         difference.add_distance_changes(&change, new, destinations);
         Some(difference)
@@ -150,6 +162,15 @@ impl<'a> Difference<'a> {
         self.open_guards.get_guards(class.index())
     }
 
+    pub(crate) fn has_spreads(&self) -> bool {
+        self.arcs.spreads.is_some()
+    }
+
+    #[inline]
+    pub(crate) fn load_spread(&self, arc: ArcId) -> Spread {
+        self.arcs.spreads.as_ref().map_or(Spread::OtherRegisters, |spreads| spreads.load_spread(self.models, arc))
+    }
+
     pub(crate) fn get_guard(&self, change: &ArcChange) -> &Test {
         &self.arcs.guards[change.guard as usize].test
     }
@@ -159,7 +180,7 @@ impl<'a> Difference<'a> {
     pub(crate) fn list_block_changes(&self, classes: &[ClassId]) -> (PrefixInputs, Vec<(&ArcChange, LaneMask)>) {
         let (mut inputs, mut guard_lanes) = (PrefixInputs::default(), vec![0; self.arcs.guards.len()]);
         let signatures = classes.iter().map(|&class| self.signatures.get_signature(class.index()).as_slice());
-        inputs.load_signatures(&self.arcs.prefix_tests, self.layout, signatures);
+        inputs.load_signatures(&self.arcs.prefix_tests, &self.models[1].layout, signatures);
         let mut list_lanes = BTreeMap::new();
         for (lane, &class) in classes.iter().enumerate() {
             for (slot, changes) in self.lists.list_changes(class.index()) {

@@ -1,7 +1,7 @@
 //! The routes that an overlay ranks otherwise although no rule has changed.
 
 use super::arcs::is_usable;
-use super::{ArcChange, Difference, ListDifference, UNCONDITIONAL};
+use super::{ArcChange, Difference, ListDifference};
 use crate::Model;
 use crate::model::Change;
 use crate::table::FIRST_ARC_SLOT;
@@ -34,7 +34,7 @@ impl Difference<'_> {
         let list_sessions = |receiver| {
             let arcs = (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(receiver));
             let sessions = arcs.filter(|&(_, &arc)| network.is_session(arc) && is_usable(model, arc));
-            sessions.map(move |(slot, _)| ArcChange { receiver, slot, guard: UNCONDITIONAL, is_usable: true })
+            sessions.map(move |(slot, _)| ArcChange::new(receiver, slot))
         };
         // Most origins have the same routers.
         let (mut effects, mut slots) = (vec![None; network.router_count()], HashMap::default());

@@ -7,6 +7,7 @@ mod edits;
 mod history;
 mod multipath;
 mod overlay;
+mod overwritten_registers;
 mod pairs;
 mod regressions;
 mod route_changes;
