@@ -155,7 +155,7 @@ impl Action {
     }
 
     /// The direct sub-actions: the branches of an `If`, the arms of a `Match`, or the steps.
-    pub fn list_children(&self) -> impl Iterator<Item = &Self> {
+    pub fn list_children(&self) -> impl Iterator<Item = &Self> + Clone {
         let (branches, arms, others): (&[_], &[_], &[_]) = match self {
             Self::If { branches, otherwise } => (branches, &[], std::slice::from_ref(&**otherwise)),
             Self::Match { arms, default, .. } => (&[], arms, default.as_deref().map_or(&[], std::slice::from_ref)),

@@ -7,7 +7,8 @@ use foldhash::HashMap;
 
 use crate::rule_index::{Form, Input, MIN_INDEXED_COUNT, RuleIndex};
 use crate::{
-    Action, Comparison, Condition, Context, Operand, Policy, PrefixListId, Prohibition, RuleIndexes, Value, Weight,
+    Action, Comparison, Condition, Context, NodeCache, Operand, Policy, PrefixListId, Prohibition, RuleIndexes, Value,
+    Weight,
 };
 
 /// Gives the same results as [`crate::Program::originate`] and [`crate::Program::extend`].
@@ -17,6 +18,7 @@ pub struct GuardIndex {
     lists: HashMap<usize, IndexedList>,
     /// The index of the arm of each value, by the address of the arms of a long `match`.
     arm_indexes: HashMap<usize, OnceLock<HashMap<Value, usize>>>,
+    _node_cache: NodeCache,
 }
 
 /// Indexing a list takes about as long as this many scans of it, and most verdicts need fewer.
@@ -43,22 +45,44 @@ fn get_form(condition: &Condition) -> Form<'_, Condition> {
     }
 }
 
+/// Appends each `if` and `match` within `action` whose rules need an index.
+fn collect_long_actions(action: &Action, cache: &NodeCache, actions: &mut Vec<Action>) {
+    struct LongActions(Vec<Action>);
+    let length = match action {
+        Action::If { branches, .. } => branches.len(),
+        Action::Match { arms, .. } => arms.len(),
+        Action::Steps(_) => 0,
+        Action::Apply(..) => return,
+    };
+    actions.extend((length >= MIN_INDEXED_COUNT).then(|| action.clone()));
+    let results = cache.load_results(action.list_children(), ((), |_| 0), |child| {
+        let mut nested = Vec::new();
+        collect_long_actions(child, cache, &mut nested);
+        LongActions(nested)
+    });
+    for (index, child) in action.list_children().enumerate() {
+        match results.get_result(index) {
+            Some(LongActions(nested)) => actions.extend_from_slice(nested),
+            None => collect_long_actions(child, cache, actions),
+        }
+    }
+}
+
 impl GuardIndex {
     pub fn new(policy: &Arc<Policy>) -> Self {
-        let (program, (lists, arm_indexes)) = (&policy.program, Default::default());
-        let mut index = Self { policy: policy.clone(), lists, arm_indexes };
+        let (program, cache, mut long_actions) = (&policy.program, NodeCache::default(), Vec::new());
+        for action in program.components.iter().flat_map(|component| [&component.originate, &component.extend]) {
+            collect_long_actions(action, &cache, &mut long_actions);
+        }
+        let (lists, arm_indexes) = Default::default();
+        let mut index = Self { policy: policy.clone(), lists, arm_indexes, _node_cache: cache };
         if program.denials.len() >= MIN_INDEXED_COUNT {
             index.add_list(&program.denials[0].condition, None);
         }
-        let actions = program.components.iter().flat_map(|component| [&component.originate, &component.extend]);
-        for action in actions.flat_map(Action::list_descendants) {
+        for action in long_actions {
             match action {
-                Action::If { branches, .. } if branches.len() >= MIN_INDEXED_COUNT => {
-                    index.add_list(&branches[0].0, Some(branches.clone()));
-                }
-                Action::Match { arms, .. } if arms.len() >= MIN_INDEXED_COUNT => {
-                    index.arm_indexes.insert(arms.as_ptr().addr(), OnceLock::new());
-                }
+                Action::If { branches, .. } => index.add_list(&branches[0].0, Some(branches.clone())),
+                Action::Match { arms, .. } => _ = index.arm_indexes.insert(arms.as_ptr().addr(), OnceLock::new()),
                 _ => {}
             }
         }

@@ -54,6 +54,7 @@ mod load;
 mod member_pattern;
 pub mod memo;
 mod mixed;
+mod node_cache;
 mod overlay;
 mod panics;
 mod parallel;
@@ -91,6 +92,7 @@ pub use guard_index::GuardIndex;
 pub use hierarchy::{Hierarchy, LEVEL_COUNT, PreferenceColumn, Relation};
 pub use load::{LoadError, read_source_file};
 pub use member_pattern::{CommunityRange, MemberPattern};
+pub use node_cache::{Node, NodeCache, NodeResults};
 pub use overlay::{
     EXIT_NAME, LinkRole, MAX_EXIT, MED_HAZARD, MED_REPAIRS, Metric, Overlay, OverlayRules, REFLECTION_HAZARD,
     REFLECTION_REPAIRS, Within,

@@ -17,7 +17,7 @@ use crate::file_index::FileIndex;
 use crate::limits::{MAX_FILE_COUNT, MAX_PATH_BYTES, MAX_SOURCE_BYTES};
 use crate::memo::{Memoized, get_or_compute};
 use crate::parallel::{MIN_PARALLEL_BYTES, run_in_pool};
-use crate::registry::{bgpq4, has_extension, is_json, normalize_vrps};
+use crate::registry::{bgpq4, has_extension, is_json, is_stored_form, normalize_vrps};
 use crate::syntax::lexer::{Lexer, TokenKind, find_line_end};
 use crate::syntax::list_tokens;
 use crate::weak_cache::{Retained, get_or_build};
@@ -71,7 +71,7 @@ impl FileKind {
                 let export = get_or_build(&(text.as_str(), is_json(name)), || normalize_vrps(name, &text));
                 Ok((Result::as_ref(&export)?.text.clone(), Some(export)))
             }
-            Self::PrefixList if is_json(name) => bgpq4::parse_prefix_list(&text).map(|_| (text, None)),
+            Self::PrefixList if is_json(name) => bgpq4::validate_prefix_list(&text).map(|()| (text, None)),
             Self::AsSet if is_json(name) => crate::AsSet::parse(name, &text).map(|_| (text, None)),
             _ => Ok((text, None)),
         }
@@ -216,6 +216,9 @@ impl Sources {
             *text = normalize_line_ends(text.strip_prefix('\u{feff}').unwrap_or(text).to_owned()).into();
         }
         for (name, text) in self.files.iter_mut().filter(|(name, _)| FileKind::Vrps.allows_path(name)) {
+            if bgpq4::find_first_prefix(text).is_some() || is_stored_form(name, text) {
+                continue;
+            }
             let export = get_or_compute(&(&*text, is_json(name)), || {
                 NormalizedExport(
                     normalize_vrps(name, &text.to_text())
@@ -241,14 +244,16 @@ impl Sources {
 
     /// Returns those of `names` that the root does not refer to, directly or through its imports.
     pub fn list_unused_files<'a>(&self, mut names: BTreeSet<&'a str>) -> BTreeSet<&'a str> {
-        let (mut visited, mut pending) = (BTreeSet::new(), vec![self.root.clone()]);
+        let (mut visited, mut pending) = (foldhash::HashSet::default(), vec![self.root.clone()]);
         names.remove(self.root.as_str());
         while !names.is_empty()
             && let Some(module) = pending.pop()
         {
             for (path, kind) in self.files.get(&module).into_iter().flat_map(|text| text.load_references().iter()) {
                 let name = join_path(&module, path);
-                names.remove(name.as_str());
+                if names.remove(name.as_str()) && names.is_empty() {
+                    break;
+                }
                 pending.extend((*kind == FileKind::Module && visited.insert(name.clone())).then_some(name));
             }
         }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use metaroute_csv::is_invisible;
 
-use crate::SourceText;
 use crate::diagnostic::DiagnosticSink;
 use crate::load::FileKind;
-use crate::registry::{AsSet, VrpTable, bgpq4, is_json};
+use crate::registry::{AsSet, ParsedExport, bgpq4, is_json, parse_table};
 use crate::syntax::ast::{Module, PrefixEntry};
 use crate::syntax::lexer::Lexer;
 use crate::syntax::{LineBlocks, Parser, PrefixEntries, SyntaxSize};
 use crate::weak_cache::{find_value, get_or_build};
+use crate::{PrefixList, SourceText};
 
 pub(crate) struct ParsedFile {
     /// Only a file that a tool has exported can be unreadable as a whole.
@@ -27,7 +27,7 @@ pub(crate) struct ParsedFile {
 pub(crate) enum FileContent {
     Module(Module),
     PrefixList(Arc<PrefixEntries>),
-    Vrps(Arc<VrpTable>),
+    Vrps(Arc<ParsedExport>),
     AsSet(AsSet),
 }
 
@@ -43,7 +43,7 @@ impl ParsedFile {
             let result = match kind {
                 FileKind::Vrps => Self::parse_vrps(path, text),
                 FileKind::AsSet => Self::parse_as_set(path, text),
-                FileKind::PrefixList if is_json(path) => Self::parse_bgpq4_list(text),
+                FileKind::PrefixList if is_json(path) => Self::parse_bgpq4_list(path, text),
                 _ => {
                     let mut diagnostics = DiagnosticSink::default();
                     let parsed = Self::parse_syntax(kind, text, 0, &mut SyntaxSize::default(), &mut diagnostics);
@@ -60,6 +60,11 @@ impl ParsedFile {
                 semicolon_offset: None,
             })
         })
+    }
+
+    /// Returns the table of an RPKI export that could be read.
+    pub(crate) fn get_table(&self) -> Option<&PrefixList> {
+        if let Ok(FileContent::Vrps(table)) = &self.content { Some(&table.list) } else { None }
     }
 
     pub(crate) fn parse_syntax(
@@ -79,17 +84,17 @@ impl ParsedFile {
         Self { content: Ok(content), size: *size, defect: None, semicolon_offset }
     }
 
-    fn parse_bgpq4_list(text: &SourceText) -> Result<Self, String> {
-        let list = bgpq4::parse_prefix_list(&text.get_range(0..text.len()))?;
-        let entries =
-            PrefixEntries::new(list.items.into_iter().map(|range| PrefixEntry { range, is_bare: false }).collect());
+    fn parse_bgpq4_list(path: &str, text: &SourceText) -> Result<Self, String> {
+        let (entries, defect) = match bgpq4::parse_large_list(path, text) {
+            Some((export, first_prefix)) => (PrefixEntries::from_export(export, first_prefix), None),
+            None => {
+                let list = bgpq4::parse_prefix_list(&text.get_range(0..text.len()))?;
+                let entries = list.items.into_iter().map(|range| PrefixEntry { range, is_bare: false });
+                (PrefixEntries::new(entries.collect()), list.defect)
+            }
+        };
         let size = SyntaxSize::from_prefix_count(entries.entry_count);
-        Ok(Self {
-            content: Ok(FileContent::PrefixList(entries.into())),
-            size,
-            defect: list.defect,
-            semicolon_offset: None,
-        })
+        Ok(Self { content: Ok(FileContent::PrefixList(entries.into())), size, defect, semicolon_offset: None })
     }
 
     fn parse_as_set(path: &str, text: &SourceText) -> Result<Self, String> {
@@ -99,7 +104,7 @@ impl ParsedFile {
     }
 
     fn parse_vrps(path: &str, text: &SourceText) -> Result<Self, String> {
-        let (table, defect) = VrpTable::parse(path, text)?;
+        let (table, defect) = parse_table(path, text)?;
         let size = SyntaxSize::from_prefix_count(table.list.ranges().len());
         Ok(Self { content: Ok(FileContent::Vrps(table)), size, defect, semicolon_offset: None })
     }

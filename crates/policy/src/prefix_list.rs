@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use compact_str::CompactString;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
-use itertools::{EitherOrBoth, Itertools};
+use itertools::Itertools;
 
 use crate::ir::compute_fingerprint;
 use crate::{PrefixListId, Value, poll_cancellation};
@@ -176,27 +176,43 @@ impl PrefixList {
     }
 
     /// This VRP table without `removed` and with `added`. Fails if it would lack a removed entry or have an added one twice.
-    pub(crate) fn replace_vrps(&self, [removed, added]: [Vec<(u32, PrefixRange)>; 2]) -> Option<Self> {
+    pub(crate) fn replace_vrps(&self, changes: [Vec<(u32, PrefixRange)>; 2]) -> Option<Self> {
+        self.replace_entries(changes.map(sort_vrps))
+    }
+
+    /// As [`Self::replace_vrps`], for a list that is no VRP table.
+    pub(crate) fn replace_ranges(&self, changes: [Vec<PrefixRange>; 2]) -> Option<Self> {
+        let create_entry = |range| (range, Authorization { asn: 0, max_length: 0 });
+        self.replace_entries(
+            changes.map(|ranges| ranges.into_iter().map(create_entry).sorted_by(compare_vrps).collect()),
+        )
+    }
+
+    fn replace_entries(&self, [removed, added]: [Vec<Vrp>; 2]) -> Option<Self> {
+        let is_table = self.is_vrp_table();
         let (old, capacity) = (&*self.entries, self.ranges().len() + added.len().saturating_sub(removed.len()));
         let (mut ranges, mut authorizations, mut start) =
-            (Vec::with_capacity(capacity), Vec::with_capacity(capacity), 0);
-        let changes = sort_vrps(removed).into_iter().merge_join_by(sort_vrps(added), compare_vrps);
+            (Vec::with_capacity(capacity), Vec::with_capacity(if is_table { capacity } else { 0 }), 0);
+        let changes = removed.into_iter().merge_join_by(added, compare_vrps);
         for change in changes.filter(|change| !change.is_both()) {
             let (is_removed, vrp) = (change.is_left(), change.into_left());
             let first = start + old.ranges[start..].partition_point(|range| range.compare(&vrp.0).is_lt());
             let count = old.ranges[first..].partition_point(|range| *range == vrp.0);
-            let position = old.authorizations[first..first + count].binary_search(&vrp.1);
+            let position = match is_table {
+                true => old.authorizations[first..first + count].binary_search(&vrp.1),
+                false => (count > 0).then_some(0).ok_or(0),
+            };
             let end = first + position.unwrap_or_else(|index| index);
             ranges.extend_from_slice(&old.ranges[start..end]);
-            authorizations.extend_from_slice(&old.authorizations[start..end]);
-            let is_repeated = ranges.last().zip(authorizations.last()) == Some((&vrp.0, &vrp.1));
+            authorizations.extend_from_slice(old.authorizations.get(start..end).unwrap_or_default());
+            let is_repeated = ranges.last() == Some(&vrp.0) && authorizations.last().is_none_or(|last| *last == vrp.1);
             (position.is_ok() == is_removed && !is_repeated).then_some(())?;
             ranges.extend((!is_removed).then_some(vrp.0));
-            authorizations.extend((!is_removed).then_some(vrp.1));
+            authorizations.extend((is_table && !is_removed).then_some(vrp.1));
             start = end + usize::from(is_removed);
         }
         ranges.extend_from_slice(&old.ranges[start..]);
-        authorizations.extend_from_slice(&old.authorizations[start..]);
+        authorizations.extend_from_slice(old.authorizations.get(start..).unwrap_or_default());
         Some(Self::from_sorted(self.name.to_string(), ranges, authorizations))
     }
 
@@ -349,15 +365,32 @@ impl PrefixList {
 
     /// The ranges of the entries that only one of the lists has. Both give the same answers for any other prefix.
     pub fn find_difference(&self, other: &Self) -> Self {
-        let [own, others] = [self, other].map(|list| {
-            list.ranges().iter().enumerate().map(|(index, range)| (range, list.entries.authorizations.get(index)))
-        });
-        let entries = own.merge_join_by(others, |left, right| left.0.compare(right.0).then(left.1.cmp(&right.1)));
-        let changed = entries.filter_map(|entry| match entry {
-            EitherOrBoth::Left((range, _)) | EitherOrBoth::Right((range, _)) => Some(*range),
-            EitherOrBoth::Both(..) => None,
-        });
-        Self::from_sorted(format!("changes of {}", other.name), changed.dedup().collect(), Vec::new())
+        self.find_short_difference(other, usize::MAX).expect("no list is that long")
+    }
+
+    /// As [`Self::find_difference`]. Fails once the result has over `max_length` ranges.
+    pub fn find_short_difference(&self, other: &Self, max_length: usize) -> Option<Self> {
+        let (lists, mut indexes, mut changed) = ([&*self.entries, &*other.entries], [0, 0], Vec::new());
+        while changed.len() <= max_length {
+            let [own, others] = [0, 1].map(|side| {
+                Some((lists[side].ranges.get(indexes[side])?, lists[side].authorizations.get(indexes[side])))
+            });
+            let (side, range) = match (own, others) {
+                (None, None) => {
+                    return Some(Self::from_sorted(format!("changes of {}", other.name), changed, Vec::new()));
+                }
+                (Some(own), Some(others)) if own == others => {
+                    indexes = indexes.map(|index| index + 1);
+                    continue;
+                }
+                (Some(own), Some(others)) if others < own => (1, others.0),
+                (Some(own), _) => (0, own.0),
+                (None, Some(others)) => (1, others.0),
+            };
+            changed.extend((changed.last() != Some(range)).then_some(*range));
+            indexes[side] += 1;
+        }
+        None
     }
 }
 

@@ -20,6 +20,9 @@ const TIMESTAMP_GRANULARITY: Duration = Duration::from_secs(2);
 /// The cache has room for this many times the values of the last command, and at least for `MIN_CAPACITY`.
 const CAPACITY_FACTOR: usize = 2;
 const MIN_CAPACITY: usize = 4096;
+/// Opening a file takes about as long as reading this many bytes, and so does writing one value of the cache.
+const BYTES_PER_FILE: u64 = 4096;
+const BYTES_PER_VALUE: u64 = 64;
 
 type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 
@@ -97,7 +100,7 @@ impl<K: Eq + Hash + Serialize + DeserializeOwned, V: Clone + Serialize + Deseria
         }
     }
 
-    /// Replaces the stored cache, if a value was new to it. After a failure, the next command is only slower.
+    /// Replaces the stored cache, unless computing its new values again is faster. After a failure, the next command is only slower.
     pub fn save(self) {
         _ = self.write_file();
     }
@@ -105,7 +108,8 @@ impl<K: Eq + Hash + Serialize + DeserializeOwned, V: Clone + Serialize + Deseria
     fn write_file(self) -> io::Result<()> {
         let added = self.added.into_inner().unwrap_or_else(PoisonError::into_inner);
         let (Some(executable), Some(directory)) = (self.executable, self.path.parent()) else { return Ok(()) };
-        if added.is_empty() {
+        let added_bytes: u64 = added.iter().flat_map(|((stamps, _), _)| stamps.iter().flatten()).map(|stamp| stamp.size).sum();
+        if added.is_empty() || added_bytes + BYTES_PER_FILE * (added.len() as u64) < BYTES_PER_VALUE * self.stored.len() as u64 {
             return Ok(());
         }
         let mut values = IndexMap::default();

@@ -3,7 +3,9 @@
 use foldhash::quality::FixedState;
 use itertools::Itertools;
 use metaroute_network::{ArcContext, Bindings, Network};
-use metaroute_policy::{ABSENT, Action, Comparison, Condition, Context, Domain, Operand, Policy, Program, Span, Value};
+use metaroute_policy::{
+    ABSENT, Action, Comparison, Condition, Context, Domain, Node, Operand, Policy, Program, Span, Value,
+};
 use std::borrow::Cow;
 use std::hash::BuildHasher;
 
@@ -60,7 +62,7 @@ fn list_denials(program: &Program) -> impl Iterator<Item = Rule<'_>> {
 }
 
 fn append_differing_rules<'a>(branches: [Vec<Branch<'a>>; 2], rules: &mut [Vec<Rule<'a>>; 2]) {
-    let [old, new] = remove_common_ends(branches, |old, new| is_shared(old.1, new.1) && old.0 == new.0);
+    let [old, new] = remove_common_ends(branches, is_same_branch);
     if old.len() != new.len() {
         for (branches, rules) in [old, new].into_iter().zip(rules) {
             branches.into_iter().for_each(|branch| append_rules(branch, rules));
@@ -75,9 +77,30 @@ fn append_differing_rules<'a>(branches: [Vec<Branch<'a>>; 2], rules: &mut [Vec<R
             }
         }
         if !is_shared(actions[0], actions[1]) {
-            append_differing_rules(actions.map(|action| list_branches(action).collect()), rules);
+            append_differing_rules(list_differing_branches(actions), rules);
         }
     }
+}
+
+fn is_same_branch(old: &Branch, new: &Branch) -> bool {
+    is_shared(old.1, new.1) && old.0 == new.0
+}
+
+/// Lists the branches of `actions`, without at least the equal rows at both ends of a long `match`.
+fn list_differing_branches(actions: [&Action; 2]) -> [Vec<Branch<'_>>; 2] {
+    let (mut start, mut end) = (0, 0);
+    if let [Action::Match { operand, arms: old, .. }, Action::Match { operand: new_operand, arms: new, .. }] = actions
+        && operand == new_operand
+    {
+        let is_equal = |(old, new): &(&(Value, Action), &(Value, Action))| old.0 == new.0 && is_shared(&old.1, &new.1);
+        start = old.iter().zip(new.iter()).take_while(is_equal).count();
+        end = old[start..].iter().rev().zip(new[start..].iter().rev()).take_while(is_equal).count();
+    }
+    actions.map(|action| {
+        let row_count = if let Action::Match { arms, .. } = action { arms.len() } else { 0 };
+        let rows = action.list_children().enumerate().skip(start).take(row_count - start - end);
+        rows.chain(action.list_children().enumerate().skip(row_count)).map(|child| to_branch(action, child)).collect()
+    })
 }
 
 fn append_rules<'a>((condition, action): Branch<'a>, rules: &mut Vec<Rule<'a>>) {
@@ -86,7 +109,11 @@ fn append_rules<'a>((condition, action): Branch<'a>, rules: &mut Vec<Rule<'a>>) 
 }
 
 fn list_branches(action: &Action) -> impl Iterator<Item = Branch<'_>> {
-    let get_condition = move |index: usize| match action {
+    action.list_children().enumerate().map(move |child| to_branch(action, child))
+}
+
+fn to_branch<'a>(action: &'a Action, (index, child): (usize, &'a Action)) -> Branch<'a> {
+    let get_condition = || match action {
         Action::If { branches, .. } => Some(Cow::Borrowed(&branches.get(index)?.0)),
         // A `match` without a default must list every value.
         Action::Match { operand, arms, default: Some(_) } => {
@@ -94,7 +121,7 @@ fn list_branches(action: &Action) -> impl Iterator<Item = Branch<'_>> {
         }
         _ => None,
     };
-    action.list_children().enumerate().map(move |(index, child)| (get_condition(index), child))
+    (get_condition(), child)
 }
 
 fn find_first_span(action: &Action) -> Span {
@@ -106,11 +133,7 @@ fn find_first_span(action: &Action) -> Span {
 
 /// Whether both have the same rules because the compiler has reused the nodes, or neither has a rule.
 fn is_shared(old: &Action, new: &Action) -> bool {
-    let list_addresses = |action: &Action| {
-        let mut children = action.list_children().map(|child| std::ptr::from_ref(child).addr());
-        [children.next(), children.last()]
-    };
-    list_addresses(old) == list_addresses(new)
+    old.get_identity() == new.get_identity()
 }
 
 fn remove_common_ends<T>([mut old, mut new]: [Vec<T>; 2], is_equal: impl Fn(&T, &T) -> bool) -> [Vec<T>; 2] {

@@ -197,7 +197,7 @@ impl<'a> Checker<'a> {
     /// Checks the conditions that [`crate::Claims`] has added to the sources.
     fn check_claims(&mut self) -> Option<Vec<(Direction, Denial)>> {
         let file = self.files.find_file(CLAIMS_FILE);
-        let claims = self.definitions.values().find(|definition| Some(definition.span.file) == file);
+        let claims = file.and_then(|file| self.definitions.list_in_file(file).next());
         if let Some(body) = claims.map(|definition| definition.get_body())
             && let ExprKind::Call(call) = body.kind()
             && let Some(Block::Denials(rules)) = &call.block

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 
+use super::definitions::Definitions;
 use super::outline::list_constructors;
 use super::trace::Event;
 use super::{Checker, Declared, ModulePart, Origin, Phase, Term, ValueType, suggest_name};
@@ -22,11 +23,11 @@ impl<'a> Checker<'a> {
     pub(super) fn declare_modules(&mut self, modules: &'a [ModuleFile]) -> Option<Declared<'a>> {
         // Imported files come first, so that a conflict is reported in the file that imports.
         let parts = modules.iter().rev().flat_map(ModuleFile::list_parts).collect_vec();
-        self.definitions.reserve(parts.iter().map(|(_, part)| part.definitions.len()).sum());
-        for &(origin, part) in &parts {
-            crate::poll_cancellation();
-            part.definitions.iter().for_each(|syntax| _ = self.declare_definition(Declared::new(syntax, origin)));
-        }
+        self.definitions = Definitions::new(parts.clone());
+        self.definitions
+            .list_irregular_ids()
+            .into_iter()
+            .for_each(|id| _ = self.check_declaration(self.definitions[id]));
         for &(origin, part) in &parts {
             part.attributes.iter().for_each(|attribute| _ = self.declare_attribute(attribute, origin));
         }
@@ -70,9 +71,9 @@ impl<'a> Checker<'a> {
         }
     }
 
-    fn declare_definition(&mut self, definition: Declared<'a>) -> Option<()> {
+    fn check_declaration(&mut self, definition: Declared<'a>) -> Option<()> {
         let (Definition { name, parameters, .. }, span) = (definition.syntax, definition.get_name_span());
-        let first = self.definitions.entry(&name.text).or_insert(definition).get_name_span();
+        let first = self.definitions[self.definitions.get_index_of(&name.text)?].get_name_span();
         if first != span {
             return self.report_duplicate("definition", span, first);
         }

@@ -18,6 +18,7 @@ mod collection_action;
 mod complete;
 mod condition;
 mod declaration;
+mod definitions;
 mod domain;
 mod expand;
 mod hierarchy;
@@ -41,7 +42,6 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
-use indexmap::IndexMap;
 use itertools::Itertools;
 
 use crate::compile::{Compilation, ModuleFile};
@@ -55,6 +55,7 @@ use crate::{Algebra, Analysis, ComponentId, Diagnostic, Operand, Policy, Program
 use allow_list::AllowLists;
 use base::Signature;
 use boundary::Sessions;
+use definitions::Definitions;
 use domain::ValueType;
 pub(crate) use expand::Origin;
 use expand::{Declared, Frame, Term};
@@ -103,7 +104,7 @@ struct Checker<'a> {
     data_files: HashMap<(u32, FileKind), Option<Arc<ParsedFile>>>,
     /// The optional attributes that the enclosing branches guarantee to have a value.
     present_operands: Vec<Operand>,
-    definitions: IndexMap<&'a str, Declared<'a>, foldhash::fast::RandomState>,
+    definitions: Definitions<'a>,
     frames: Vec<Frame<'a>>,
     /// The arguments of all frames.
     arguments: Vec<Term<'a>>,
@@ -147,8 +148,7 @@ pub(crate) fn check_modules(
     checker.references = records_references.then(HashSet::default);
     let declaration = checker.declare_modules(&modules);
     let algebra = declaration.and_then(|declaration| checker.check_algebra(declaration));
-    let is_unused = |definition: &Declared| !definition.is_used && definition.span.file == modules[0].0;
-    let unused = checker.definitions.values().copied().filter(is_unused).collect_vec();
+    let unused = checker.definitions.list_in_file(modules[0].0).filter(|definition| !definition.is_used).collect_vec();
     let tables = if unused.is_empty() { std::mem::take(&mut checker.program) } else { checker.program.clone() };
     let route_rules = std::mem::take(&mut checker.route_rules);
     let mut warnings = checker.report_allow_lists();
@@ -160,7 +160,7 @@ pub(crate) fn check_modules(
     warnings.extend(checker.check_unused_definitions(unused));
     let errors = checker.diagnostics.into_sorted();
     let data_files = checker.data_files.into_values().flatten().collect_vec();
-    let parts = Arc::new((modules.clone(), data_files, checker.tracer.retained));
+    let parts = Arc::new((modules.clone(), data_files, checker.tracer.retained, checker.definitions.retain_index()));
     let policy = declaration.zip(algebra).filter(|_| errors.is_empty()).map(|(declaration, algebra)| {
         let (components, denials) = algebra.flatten();
         let multipath = algebra.find_multipath().map(|(multipath, _)| multipath);
@@ -202,7 +202,7 @@ impl<'a> Checker<'a> {
             allow_lists: AllowLists::default(),
             data_files: HashMap::default(),
             present_operands: Vec::new(),
-            definitions: IndexMap::default(),
+            definitions: Definitions::default(),
             frames: Vec::new(),
             arguments: Vec::new(),
             signatures: Vec::new(),
@@ -292,12 +292,11 @@ impl<'a> Checker<'a> {
             }
             _ => None,
         };
-        let definitions = self.definitions.keys().copied();
         let diagnostic = match name {
             Some(_) if self.is_incomplete => return None,
             Some((name, span)) => Diagnostic::error(span, format!("expected {expected}, found `{name}`"))
                 .with_label("no `let` or parameter has this name")
-                .with_optional_help(suggest_name(name, keywords.iter().copied().chain(definitions))),
+                .with_optional_help(suggest_name(name, keywords.iter().copied().chain(self.definitions.list_names()))),
             None => {
                 Diagnostic::error(term.span(), format!("expected {expected}, found {}", term.kind().describe_syntax()))
             }

@@ -32,6 +32,8 @@ pub(super) struct PrefixLists {
     ids: HashMap<ListKey, PrefixListId>,
     /// Those of the program's lists.
     slots: HashSet<ListKey>,
+    /// The slot of each RPKI export, by the index of its file.
+    pub table_slots: HashMap<u32, Option<ListKey>>,
     /// The part of [`Checker::expanded_size`] that is prefixes.
     pub charged_size: usize,
 }
@@ -254,6 +256,15 @@ impl<'a> Checker<'a> {
     /// Adds `list` to the program, unless it has one with the same ranges. `charge` must be within the limit. Only the
     /// first list with a slot keeps it.
     pub(super) fn add_prefix_list(&mut self, list: &PrefixList, charge: ListCharge) -> PrefixListId {
+        let id = self.insert_list(list, charge);
+        let own = &self.program.prefix_lists[id];
+        let is_renamed = own.slot() != list.slot() || (!std::ptr::eq(&**own, &**list) && own.name != list.name);
+        self.tracer.log_event(Event::List(id, charge, is_renamed.then(|| list.clone())));
+        id
+    }
+
+    /// As [`Self::add_prefix_list`], without an event.
+    pub(super) fn insert_list(&mut self, list: &PrefixList, charge: ListCharge) -> PrefixListId {
         let (ids, lists) = (&mut self.prefix_lists.ids, &mut self.program.prefix_lists);
         let key_count = ids.len();
         let id = *ids.entry(list.key()).or_insert_with(|| {
@@ -267,9 +278,6 @@ impl<'a> Checker<'a> {
             self.expanded_size += charge.size;
             self.prefix_lists.charged_size += charge.size;
         }
-        let is_renamed =
-            lists[id].slot() != list.slot() || (!std::ptr::eq(&*lists[id], &**list) && lists[id].name != list.name);
-        self.tracer.log_event(Event::List(id, charge, is_renamed.then(|| list.clone())));
         id
     }
 }

@@ -2,9 +2,10 @@
 
 use super::condition::Subject;
 use super::prefix::{ListCharge, compute_slot};
+use super::trace::Event;
 use super::{Checker, Term};
 use crate::load::FileKind;
-use crate::parsed_files::FileContent;
+use crate::parsed_files::ParsedFile;
 use crate::syntax::ast::{Call, Expr, ExprKind};
 use crate::{ComponentId, ComponentKind, Condition, Diagnostic, Domain, PrefixListId, Source};
 
@@ -51,10 +52,19 @@ impl<'a> Checker<'a> {
 
     fn load_vrps(&mut self, term: Term<'a>, path: &str) -> Option<PrefixListId> {
         let (key, parsed) = self.load_data_file(term, path, FileKind::Vrps)?;
-        let Ok(FileContent::Vrps(table)) = &parsed.content else { unreachable!("the file was parsed as VRPs") };
-        Some(self.add_prefix_list(
-            &table.list.with_slot(compute_slot([(key, None)])),
-            ListCharge { key: table.list.key(), size: 0 },
-        ))
+        Some(self.add_table(self.files.find_file(key)?, &parsed))
+    }
+
+    /// Adds the table of the RPKI export `file` to the program.
+    pub(super) fn add_table(&mut self, file: u32, parsed: &ParsedFile) -> PrefixListId {
+        let table = parsed.get_table().expect("the file was parsed as VRPs");
+        let slot = *self
+            .prefix_lists
+            .table_slots
+            .entry(file)
+            .or_insert_with(|| compute_slot([(self.files.get_key(file), None)]));
+        let id = self.insert_list(&table.with_slot(slot), ListCharge { key: table.key(), size: 0 });
+        self.tracer.log_event(Event::Table(id, file));
+        id
     }
 }

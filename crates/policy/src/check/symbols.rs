@@ -19,16 +19,32 @@ pub(super) struct SymbolTable {
     further_uses: HashSet<(AttributeId, Value)>,
 }
 
+/// A symbol in a trace. A replay reads its text only if it is new.
+pub(super) struct SymbolText {
+    pub hash: u64,
+    pub text: Box<str>,
+}
+
+impl SymbolText {
+    pub(super) fn new(text: &str) -> Self {
+        Self { hash: hash_symbol(text), text: text.into() }
+    }
+}
+
+fn hash_symbol(text: &str) -> u64 {
+    compute_fingerprint(&text) as u64
+}
+
 impl Checker<'_> {
-    fn load_entry(&mut self, text: &str) -> &mut (u32, u32) {
-        self.symbol_table.entries.entry(compute_fingerprint(&text) as u64).or_insert_with(|| {
+    fn load_entry(&mut self, (hash, text): (u64, &str)) -> &mut (u32, u32) {
+        self.symbol_table.entries.entry(hash).or_insert_with(|| {
             self.program.symbols.push(text.to_owned());
             (self.program.symbols.len() as u32 - 1, NO_ATTRIBUTE)
         })
     }
 
     pub(super) fn intern_symbol(&mut self, text: &str) -> Value {
-        self.load_entry(text).0.into()
+        self.load_entry((hash_symbol(text), text)).0.into()
     }
 
     /// Refuses a new submission in which two symbols differ only in their Unicode form. A cell matches only one of them.
@@ -52,12 +68,23 @@ impl Checker<'_> {
     }
 
     pub(super) fn find_enum_value(&self, name: &str, value_type: &ValueType) -> Option<Value> {
-        let &(id, _) = self.symbol_table.entries.get(&(compute_fingerprint(&name) as u64))?;
+        let &(id, _) = self.symbol_table.entries.get(&hash_symbol(name))?;
         value_type.enum_values.get(&id.into()).copied()
     }
 
     /// Returns the id of the symbol that is quoted at `span`, as a value of `attribute`.
     pub(super) fn record_symbol(&mut self, text: &str, attribute: Option<AttributeId>, span: Span) -> Value {
+        self.record_hashed_symbol((hash_symbol(text), text), attribute, span)
+    }
+
+    /// As [`Self::record_symbol`], for the fields of a [`SymbolText`].
+    #[inline]
+    pub(super) fn record_hashed_symbol(
+        &mut self,
+        text: (u64, &str),
+        attribute: Option<AttributeId>,
+        span: Span,
+    ) -> Value {
         let entry = self.load_entry(text);
         let (value, is_first_use) = (entry.0.into(), entry.1 == NO_ATTRIBUTE);
         if let Some(id) = attribute.filter(|&id| id as u32 != entry.1) {

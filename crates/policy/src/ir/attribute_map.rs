@@ -20,7 +20,7 @@ impl Terms {
         let mut map = AttributeMap { ids, conditions: HashMap::default(), actions: HashMap::default() };
         let [parts, originations, route_tests] = [&self.parts, &self.originations, &self.route_tests]
             .map(|actions| actions.iter().map(|action| map.map_action(action)).collect());
-        Self { parts, originations, route_tests, ..*self }
+        Self { parts, originations, route_tests, node_cache: Default::default(), ..*self }
     }
 }
 

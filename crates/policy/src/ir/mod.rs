@@ -3,7 +3,6 @@
 //! Each component becomes a [`Register`]. The IR has no base algebras, attributes, symbol ids or spans, so code that
 //! executes or exports it knows none of those, and statements of two programs can be compared in constant time.
 
-mod action_hashes;
 mod alignment;
 mod attribute_map;
 mod compiled;

@@ -1,27 +1,28 @@
 //! Divides the long lists of a program into *runs* of items, and hashes each by what its terms would contain.
 //!
-//! This is the only pass over the lists of an edited program. It allocates nothing for a rule and reads no term.
+//! This is the only pass over the lists of an edited program. It reads no term, and no node that another version has.
 
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::mem::discriminant;
 use std::ops::Range;
+use std::rc::Rc;
 
-use foldhash::{HashMap, HashSet, quality::FixedState};
+use foldhash::{HashMap, quality::FixedState};
 
-use super::action_hashes::{ActionAddress, ActionHash, ActionHashes, get_address};
-use super::shared::{Fingerprint, Fingerprinter};
-use super::source_rules::{SourceProgram, SourceRule, SourceStep, list_branch_rules, list_steps};
+use super::shared::{Fingerprint, Fingerprinter, compute_fingerprint};
+use super::source_rules::{PROHIBIT, SourceProgram, SourceRule, SourceStep, list_branch_rules, list_steps};
 use super::term::RuleOrder;
 use crate::renumbering::Renumbering;
 use crate::rule_index::MIN_INDEXED_COUNT;
-use crate::{ABSENT, Action, ComponentKind, Condition, Operand, Operation, Value, poll_cancellation};
+use crate::{
+    ABSENT, Action, ComponentKind, Condition, Node, NodeCache, NodeResults, Operand, Operation, Value,
+    poll_cancellation,
+};
 
 /// The number of nodes in a run, on average.
 const RUN_NODE_COUNT: usize = 128;
 /// A chunk has at least this many items, and on average twice as many.
 const MIN_CHUNK_LENGTH: usize = 512;
-/// The actions of a shorter list are hashed again instead of being looked up.
-const MIN_LOOKUP_LENGTH: usize = 32;
 /// Equal items may never have a boundary, so one is forced after this multiple of those.
 const MAX_EXCESS_FACTOR: usize = 8;
 
@@ -62,46 +63,58 @@ impl ItemState {
     }
 }
 
+/// The [`ItemState`] of an action or a condition alone, and its number of rules.
+struct NodeHash {
+    content: Fingerprint,
+    boundary_hash: u64,
+    node_count: u32,
+    rule_count: u32,
+}
+
+type HashNode<'a, N> = fn(&mut RunFinder<'a>, &N, &mut ItemState);
+
 pub(super) struct RunFinder<'a> {
     source: &'a SourceProgram<'a>,
     symbol_hashes: Vec<u32>,
     /// Whether the values of the current component are symbols.
     pub(super) has_symbols: bool,
-    /// For each list of at least [`MIN_INDEXED_COUNT`] items.
-    pub(super) runs: HashMap<ListId, std::rc::Rc<[Run]>>,
+    /// For each visited list of at least [`MIN_INDEXED_COUNT`] items.
+    runs: HashMap<ListId, Rc<[Run]>>,
     pub(super) rule_count: usize,
-    pub(super) action_hashes: ActionHashes,
-    /// The actions that were looked up, and so whose long lists are not in `runs`.
-    skipped_actions: HashSet<ActionAddress>,
-    long_list_count: usize,
+    cache: &'a NodeCache,
+    /// Identifies the symbols of a program that does not spell them as a network does. A canary shares the nodes of its
+    /// policy, but normalizes the symbols.
+    spelling: Option<Fingerprint>,
 }
 
 impl<'a> RunFinder<'a> {
-    pub(super) fn new(source: &'a SourceProgram<'a>) -> Self {
-        let symbol_hashes =
-            source.program.symbols.iter().map(|symbol| FixedState::default().hash_one(symbol) as u32).collect();
-        // A canary shares the nodes of its policy, but normalizes the symbols.
-        let action_hashes =
-            if source.program.has_normal_symbols() { ActionHashes::open() } else { ActionHashes::default() };
-        let (has_symbols, runs, rule_count, skipped_actions, long_list_count) = Default::default();
-        Self { source, symbol_hashes, has_symbols, runs, rule_count, action_hashes, skipped_actions, long_list_count }
+    pub(super) fn new(source: &'a SourceProgram<'a>, cache: &'a NodeCache) -> Self {
+        let symbols = &source.program.symbols;
+        let symbol_hashes = symbols.iter().map(|symbol| FixedState::default().hash_one(symbol) as u32).collect();
+        let spelling = (!source.program.has_normal_symbols()).then(|| compute_fingerprint(symbols));
+        Self { source, symbol_hashes, has_symbols: false, runs: HashMap::default(), rule_count: 0, cache, spelling }
     }
 
     pub(super) fn visit_action(&mut self, action: &Action) {
         self.hash_action(action, &mut ItemState::new());
     }
 
-    /// Finds the runs of the lists in `action`, if [`Self::visit_action`] has skipped it.
-    pub(super) fn visit_skipped_action(&mut self, action: &Action) {
-        if get_address(action).is_some_and(|address| self.skipped_actions.contains(&address)) {
-            let rule_count = self.rule_count;
-            self.visit_action(action);
-            self.rule_count = rule_count;
-        }
+    pub(super) fn visit_condition(&mut self, condition: &Condition) {
+        self.hash_condition(condition, &mut ItemState::new());
     }
 
     pub(super) fn visit_rules(&mut self, id: ListId, rules: &[SourceRule]) {
         self.hash_rules(id, rules, &mut ItemState::new());
+    }
+
+    /// Returns the runs of a long list. `visit` visits it, if it is within a node whose hash was cached.
+    pub(super) fn load_runs(&mut self, id: ListId, visit: impl FnOnce(&mut Self)) -> Rc<[Run]> {
+        if !self.runs.contains_key(&id) {
+            let rule_count = self.rule_count;
+            visit(self);
+            self.rule_count = rule_count;
+        }
+        self.runs[&id].clone()
     }
 
     #[inline]
@@ -110,16 +123,16 @@ impl<'a> RunFinder<'a> {
         id: ListId,
         items: &[S],
         state: &mut ItemState,
-        hash_item: impl Fn(&mut Self, &S, &mut ItemState),
+        hash_item: impl Fn(&mut Self, (usize, &S), &mut ItemState),
     ) {
         state.content.write_usize(items.len());
         if items.len() < MIN_INDEXED_COUNT {
-            return items.iter().for_each(|item| hash_item(self, item, state));
+            return items.iter().enumerate().for_each(|item| hash_item(self, item, state));
         }
         let (mut runs, mut run, mut run_start, mut chunk_start) = (Vec::new(), ItemState::new(), 0, 0);
         for (item, end) in items.iter().zip(1..) {
             let mut item_state = ItemState::new();
-            hash_item(self, item, &mut item_state);
+            hash_item(self, (end - 1, item), &mut item_state);
             run.content.write_u128(item_state.content.to_fingerprint());
             run.node_count += item_state.node_count;
             let (hash, chunk_length) = (item_state.boundary_hash as usize, end - chunk_start);
@@ -138,49 +151,47 @@ impl<'a> RunFinder<'a> {
             }
         }
         state.node_count += MIN_INDEXED_COUNT + runs.len();
-        self.long_list_count += 1;
         self.runs.insert(id, runs.into());
     }
 
     fn hash_rules(&mut self, id: ListId, rules: &[SourceRule], state: &mut ItemState) {
         self.rule_count += rules.len();
-        self.hash_list(id, rules, state, |finder, (condition, action), state| {
-            finder.hash_condition(condition, state);
-            finder.hash_listed_action(action, rules.len(), state);
+        let conditions = self.load_hashes(rules.iter().map(|rule| rule.0), Self::hash_condition);
+        let actions = self.load_hashes(rules.iter().map(|rule| rule.1), Self::hash_action);
+        self.hash_list(id, rules, state, |finder, (index, &(condition, action)), state| {
+            finder.add_node(condition, conditions.get_result(index), Self::hash_condition, state);
+            finder.add_node(action, actions.get_result(index), Self::hash_action, state);
         });
     }
 
-    /// As [`Self::hash_action`], for an item of a list of `list_length`.
     #[inline]
-    fn hash_listed_action(&mut self, action: &Action, list_length: usize, state: &mut ItemState) {
-        let Some(address) = get_address(action).filter(|_| list_length >= MIN_LOOKUP_LENGTH) else {
-            return self.hash_action(action, state);
-        };
-        let hash = match self.action_hashes.find_hash(address) {
-            Some(hash) => {
-                self.skipped_actions.extend(hash.has_long_list.then_some(address));
-                self.long_list_count += usize::from(hash.has_long_list);
-                self.rule_count += hash.rule_count as usize;
-                hash
+    fn load_hashes<'n, N: Node>(
+        &mut self,
+        nodes: impl Iterator<Item = &'n N>,
+        hash_node: HashNode<'a, N>,
+    ) -> NodeResults<NodeHash> {
+        let (cache, lists) = (self.cache, &self.source.program.prefix_lists);
+        cache.load_results(nodes, (self.spelling, |id| lists[id].fact_key()), |node| {
+            let (mut state, outer_count) = (ItemState::new(), std::mem::take(&mut self.rule_count));
+            hash_node(self, node, &mut state);
+            NodeHash {
+                content: state.content.to_fingerprint(),
+                boundary_hash: state.boundary_hash,
+                node_count: state.node_count as u32,
+                rule_count: std::mem::replace(&mut self.rule_count, outer_count) as u32,
             }
-            None => {
-                let (mut own, rule_count, long_list_count) = (ItemState::new(), self.rule_count, self.long_list_count);
-                self.hash_action(action, &mut own);
-                let hash = ActionHash {
-                    content: own.content.to_fingerprint(),
-                    boundary_hash: own.boundary_hash,
-                    node_count: own.node_count,
-                    rule_count: (self.rule_count - rule_count) as u32,
-                    has_long_list: self.long_list_count > long_list_count,
-                };
-                self.action_hashes.insert_hash(action, hash);
-                hash
-            }
-        };
-        // No action has this discriminant.
+        })
+    }
+
+    /// Adds `hash` to `state`, or without one calls `hash_node`.
+    #[inline]
+    fn add_node<N>(&mut self, node: &N, hash: Option<&NodeHash>, hash_node: HashNode<'a, N>, state: &mut ItemState) {
+        let Some(hash) = hash else { return hash_node(self, node, state) };
+        // No node has this discriminant.
         (usize::MAX, hash.content).hash(&mut state.content);
         state.boundary_hash = state.boundary_hash.wrapping_add(hash.boundary_hash);
-        state.node_count += hash.node_count;
+        state.node_count += hash.node_count as usize;
+        self.rule_count += hash.rule_count as usize;
     }
 
     fn hash_action(&mut self, action: &Action, state: &mut ItemState) {
@@ -194,22 +205,32 @@ impl<'a> RunFinder<'a> {
             }
             Action::Match { operand, arms, default } => {
                 self.rule_count += arms.len();
-                self.hash_list(identify_rules(RuleOrder::First), arms, state, |finder, (value, action), state| {
+                let hashes = self.load_hashes(arms.iter().map(|arm| &arm.1), Self::hash_action);
+                let id = identify_rules(RuleOrder::First);
+                self.hash_list(id, arms, state, |finder, (index, (value, action)), state| {
                     finder.hash_condition(
                         &Condition::Compare(*operand, crate::Comparison::Equal, Operand::Constant(*value)),
                         state,
                     );
-                    finder.hash_listed_action(action, arms.len(), state);
+                    finder.add_node(action, hashes.get_result(index), Self::hash_action, state);
                 });
                 default.is_some().hash(&mut state.content);
                 default.iter().for_each(|default| self.hash_action(default, state));
             }
             Action::Steps(steps) => {
                 self.rule_count += steps.iter().filter(|step| matches!(step, Action::Apply(..))).count();
-                self.hash_list(identify_rules(RuleOrder::Steps), &list_steps(action), state, |finder, step, state| {
+                let steps = list_steps(action);
+                let singles = steps.iter().map(|step| match step {
+                    SourceStep::Single(action) => *action,
+                    SourceStep::Optional(_) => &PROHIBIT,
+                });
+                let hashes = self.load_hashes(singles, Self::hash_action);
+                self.hash_list(identify_rules(RuleOrder::Steps), &steps, state, |finder, (index, step), state| {
                     discriminant(step).hash(&mut state.content);
                     match step {
-                        SourceStep::Single(action) => finder.hash_action(action, state),
+                        SourceStep::Single(action) => {
+                            finder.add_node(*action, hashes.get_result(index), Self::hash_action, state)
+                        }
                         SourceStep::Optional(rules) => finder.hash_rules(
                             identify_list(ListKind::Rules(RuleOrder::Every), rules[0].1),
                             rules,
@@ -244,7 +265,10 @@ impl<'a> RunFinder<'a> {
             Condition::Not(ref operand) => self.hash_condition(operand, state),
             Condition::All(ref operands) | Condition::Any(ref operands) => {
                 let kind = ListKind::Junction { is_conjunction: matches!(condition, Condition::All(_)) };
-                self.hash_list(identify_list(kind, condition), operands, state, Self::hash_condition);
+                let hashes = self.load_hashes(operands.iter(), Self::hash_condition);
+                self.hash_list(identify_list(kind, condition), operands, state, |finder, (index, operand), state| {
+                    finder.add_node(operand, hashes.get_result(index), Self::hash_condition, state);
+                });
             }
             Condition::Compare(left, comparison, right) => {
                 let is_symbol = source.has_symbols(left) || source.has_symbols(right);

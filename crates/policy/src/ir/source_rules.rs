@@ -38,7 +38,7 @@ impl Renumbering for SourceProgram<'_> {
 
 pub(super) type SourceRule<'a> = (&'a Condition, &'a Action);
 
-static PROHIBIT: Action = Action::Apply(Operation::Prohibit, Span { file: 0, start: 0, end: 0 });
+pub(super) static PROHIBIT: Action = Action::Apply(Operation::Prohibit, Span { file: 0, start: 0, end: 0 });
 
 /// Returns the first-match rules of an `if`.
 pub(super) fn list_branch_rules(branches: &[(Condition, Action)]) -> Vec<SourceRule<'_>> {

@@ -17,7 +17,8 @@ use crate::renumbering::Renumbering;
 use crate::rule_index::MIN_INDEXED_COUNT;
 use crate::weak_cache::get_or_build;
 use crate::{
-    Action, Comparison, ComponentKind, Condition, Denial, Operand, Operation, Program, Value, poll_cancellation,
+    Action, Comparison, ComponentKind, Condition, Denial, NodeCache, Operand, Operation, Program, Value,
+    poll_cancellation,
 };
 
 /// The terms of one program.
@@ -29,6 +30,8 @@ pub(super) struct Terms {
     /// Each prohibits the routes that pass it.
     pub(super) route_tests: Vec<ActionTerm>,
     pub(super) rule_count: usize,
+    /// Keeps the hashes of the nodes for the next version.
+    pub(super) node_cache: NodeCache,
 }
 
 struct TermBuilder<'a> {
@@ -41,10 +44,10 @@ struct TermBuilder<'a> {
 impl Terms {
     /// Replaces each symbol by its entry in `symbol_keys`.
     pub(super) fn new(program: &Program, symbol_keys: &[Value]) -> Self {
-        let source = &SourceProgram { program, symbol_keys };
+        let (source, node_cache) = (&SourceProgram { program, symbol_keys }, NodeCache::default());
         let mut builder = TermBuilder {
             source,
-            finder: RunFinder::new(source),
+            finder: RunFinder::new(source, &node_cache),
             conditions: HashSet::default(),
             actions: HashSet::default(),
         };
@@ -64,8 +67,8 @@ impl Terms {
         };
         parts.push(build_denials(&program.denials));
         let route_tests = program.route_tests.iter().map(build_denials).collect();
-        builder.finder.action_hashes.close();
-        Self { parts, originations, route_tests, rule_count: builder.finder.rule_count }
+        let rule_count = builder.finder.rule_count;
+        Self { parts, originations, route_tests, rule_count, node_cache }
     }
 }
 
@@ -87,13 +90,19 @@ impl TermBuilder<'_> {
         intern_term(kind, &mut self.actions)
     }
 
-    fn build_list<S, T: Item>(&mut self, id: ListId, items: &[S], build_item: impl Fn(&mut Self, &S) -> T) -> List<T> {
+    /// See [`RunFinder::load_runs`] for `visit`.
+    fn build_list<S, T: Item>(
+        &mut self,
+        (id, visit): (ListId, impl FnOnce(&mut RunFinder)),
+        items: &[S],
+        build_item: impl Fn(&mut Self, &S) -> T,
+    ) -> List<T> {
         let build_items =
             |builder: &mut Self, items: &[S]| items.iter().map(|item| build_item(builder, item)).collect_vec();
         if items.len() < MIN_INDEXED_COUNT {
             return List::Short(build_items(self, items));
         }
-        let runs = self.finder.runs[&id].clone();
+        let runs = self.finder.load_runs(id, visit);
         let load_chunk = |runs: &[Run]| {
             // The indexes of a chunk depend on the kind of its list.
             get_or_build(&(id.0, runs.iter().map(|run| run.fingerprint).collect_vec()), || {
@@ -112,8 +121,9 @@ impl TermBuilder<'_> {
         rules: &[SourceRule],
         otherwise: ActionTerm,
     ) -> ActionTerm {
+        let id = identify_list(ListKind::Rules(order), owner);
         let rules =
-            self.build_list(identify_list(ListKind::Rules(order), owner), rules, |builder, (condition, action)| {
+            self.build_list((id, |finder| finder.visit_rules(id, rules)), rules, |builder, (condition, action)| {
                 (builder.build_condition(condition), builder.build_action(action))
             });
         self.intern_action(ActionKind::Rules { order, rules, otherwise })
@@ -129,7 +139,11 @@ impl TermBuilder<'_> {
                 let id = identify_list(ListKind::Junction { is_conjunction }, condition);
                 ConditionKind::Junction {
                     is_conjunction,
-                    operands: self.build_list(id, operands, Self::build_condition),
+                    operands: self.build_list(
+                        (id, |finder| finder.visit_condition(condition)),
+                        operands,
+                        Self::build_condition,
+                    ),
                 }
             }
             Condition::Compare(operand, Comparison::NotEqual, Operand::Constant(value)) => {
@@ -173,8 +187,9 @@ impl TermBuilder<'_> {
 
     fn build_action(&mut self, action: &Action) -> ActionTerm {
         poll_cancellation();
-        self.finder.visit_skipped_action(action);
-        let identify_rules = |order| identify_list(ListKind::Rules(order), action);
+        let identify_rules = |order| {
+            (identify_list(ListKind::Rules(order), action), |finder: &mut RunFinder| finder.visit_action(action))
+        };
         match action {
             Action::If { branches, otherwise } => {
                 let otherwise = self.build_action(otherwise);

@@ -97,7 +97,7 @@ impl DataFormat {
     }
 
     /// Each row ends in the separator. `write!` would take most of the time of loading an export.
-    fn render_rows(&self, records: impl Iterator<Item = DataRecord>) -> String {
+    pub(super) fn render_rows(&self, records: impl Iterator<Item = DataRecord>) -> String {
         let (mut rows, mut prefix_text, [mut asn_text, mut min_text, mut max_text]) =
             (String::new(), String::new(), [itoa::Buffer::new(); 3]);
         let row = if *self == Self::VrpCsv { CSV_ROW } else { JSON_ROW };

@@ -6,6 +6,7 @@
 mod as_set;
 pub(crate) mod bgpq4;
 mod data_file;
+mod refresh;
 pub(crate) mod rpki;
 mod scan;
 mod stored_vrps;
@@ -21,7 +22,8 @@ use crate::{PrefixRange, poll_cancellation};
 pub use as_set::AsSet;
 pub(crate) use data_file::normalize_vrps;
 pub use data_file::{DataFile, DataFormat, DataRecord};
-pub(crate) use stored_vrps::VrpTable;
+pub(crate) use refresh::ParsedExport;
+pub(crate) use stored_vrps::{is_stored_form, parse_table};
 
 /// The content of an exported file.
 pub(crate) struct Entries<T> {

@@ -3,16 +3,15 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use itertools::Itertools;
 
+use super::refresh::{ParsedExport, Position, list_changed_rows};
 use super::rpki::{Vrp, build_vrp, parse_vrps};
 use super::scan::{skip_text, split_any_prefix, split_number};
 use super::{DataFormat, is_json};
+use crate::memo::{Memoized, get_or_compute};
 use crate::weak_cache::{find_value, insert_value};
-use crate::{PrefixList, PrefixRange, SourceText, TextChunk, poll_cancellation};
-
-/// A table is derived from another if at most one chunk in this many differs.
-const MAX_CHANGED_FRACTION: usize = 2;
+use crate::{PrefixList, SourceText, TextChunk, poll_cancellation};
 
 /// The text before the AS number, the prefix and the maximum length of a row, and after them.
 pub(super) const CSV_ROW: [&str; 4] = ["AS", ",", ",", ""];
@@ -32,90 +31,88 @@ impl StoredVrps {
     }
 }
 
-/// The table of an RPKI export.
-pub(crate) struct VrpTable {
-    pub list: PrefixList,
-    text: SourceText,
+/// Returns the table of an RPKI export, and the [`super::Entries::defect`]. After a refresh, this reads only the rows that have changed.
+pub(crate) fn parse_table(path: &str, text: &SourceText) -> Result<(Arc<ParsedExport>, Option<String>), String> {
+    let (format, create_table) =
+        (if is_json(path) { "roas" } else { "csv" }, |list| ParsedExport { list, text: text.clone() });
+    if let Some(list) = parse_stored_form(format, path, text) {
+        return Ok((create_table(list).register(format, path), None));
+    }
+    let entries = parse_vrps(path, &text.get_range(0..text.len()))?;
+    Ok((create_table(build_list(&entries.items)).into(), entries.defect))
 }
 
-/// Whether some lines are the first of a file, and whether they are the last.
-type Position = [bool; 2];
-
-impl VrpTable {
-    /// Also returns the [`super::Entries::defect`]. After a refresh, this reads only the rows that have changed.
-    pub(crate) fn parse(path: &str, text: &SourceText) -> Result<(Arc<Self>, Option<String>), String> {
-        let (is_json, create_table) = (is_json(path), |list| Arc::new(Self { list, text: text.clone() }));
-        let Some(list) = Self::parse_stored_form(is_json, path, text) else {
-            let entries = parse_vrps(path, &text.get_range(0..text.len()))?;
-            return Ok((create_table(build_list(&entries.items)), entries.defect));
-        };
-        let table = create_table(list);
-        // An older table is kept, because it is the more likely to be that of a deployed version.
-        let keys = text.chunks().iter().map(|chunk| (chunk.id(), is_json));
-        keys.filter(|key| find_value::<Self>(key).is_none()).for_each(|key| insert_value(&key, &table));
-        insert_value(&(path, is_json), &table);
-        Ok((table, None))
+/// Fails unless `text` has the stored form, apart from the order of its rows. The list then has one entry for each row.
+fn parse_stored_form(format: &str, path: &str, text: &SourceText) -> Option<PrefixList> {
+    let is_json = is_json(path);
+    let refresh_table = |base: Arc<ParsedExport>| {
+        let texts = [&base.text, text].map(|text| list_chunks(text).map(|part| ((part.0.id(), part.1), part)));
+        let rows = list_changed_rows(texts, |(chunk, position)| parse_stored_rows(is_json, chunk, position))?;
+        base.list.replace_vrps(rows.map(|vrps| vrps.iter().map(|vrp| (vrp.asn, vrp.range)).collect()))
+    };
+    if let Some(list) = ParsedExport::list_bases(format, path, text).find_map(refresh_table) {
+        return Some(list);
     }
-
-    /// Fails unless `text` has the stored form, apart from the order of its rows. The list then has one entry for each row.
-    fn parse_stored_form(is_json: bool, path: &str, text: &SourceText) -> Option<PrefixList> {
-        let mut bases = text.chunks().iter().filter_map(|chunk| find_value::<Self>(&(chunk.id(), is_json)));
-        let mut bases = [find_value::<Self>(&(path, is_json)), bases.next()].into_iter().flatten();
-        if let Some(list) =
-            bases.find_map(|base| base.list.replace_vrps(list_changed_rows(is_json, [&base.text, text])?))
-        {
-            return Some(list);
-        }
-        let build_distinct =
-            |vrps: &[Vrp]| Some(build_list(vrps)).filter(|list| !vrps.is_empty() && list.ranges().len() == vrps.len());
-        if let Some(stored) = find_value::<StoredVrps>(text).filter(|_| text.chunks()[0].starts_with('{') == is_json) {
-            return build_distinct(&stored.vrps);
-        }
-        let mut vrps = Vec::with_capacity(text.count_lines(0..text.len()));
-        for (chunk, position) in list_chunks(text) {
-            vrps.extend(parse_stored_rows(is_json, chunk, position)?);
-        }
-        build_distinct(&vrps)
+    let build_distinct =
+        |vrps: &[Vrp]| Some(build_list(vrps)).filter(|list| !vrps.is_empty() && list.ranges().len() == vrps.len());
+    if let Some(stored) = find_value::<StoredVrps>(text).filter(|_| text.chunks()[0].starts_with('{') == is_json) {
+        return build_distinct(&stored.vrps);
     }
+    let mut vrps = Vec::with_capacity(text.count_lines(0..text.len()));
+    for (chunk, position) in list_chunks(text) {
+        vrps.extend(parse_stored_rows(is_json, chunk, position)?);
+    }
+    build_distinct(&vrps)
+}
+
+/// The first and the last row of a chunk that [`super::normalize_vrps`] could have written.
+struct StoredChunk(Option<[Vrp; 2]>);
+
+impl Memoized for StoredChunk {
+    fn count_bytes(&self) -> usize {
+        size_of::<Self>()
+    }
+}
+
+/// Returns true only if [`super::normalize_vrps`] would return `text`. It reads no chunk that a recent call has read.
+pub(crate) fn is_stored_form(path: &str, text: &SourceText) -> bool {
+    let (is_json, format) = (is_json(path), DataFormat::from_vrp_path(path));
+    let check_chunk = |chunk: &TextChunk, position| {
+        let vrps = parse_stored_rows(is_json, chunk, position).filter(|vrps| vrps.is_sorted_by(Vrp::lt))?;
+        let rows = format.render_rows(vrps.iter().copied().map_into());
+        (strip_frame(&format, chunk, position) == rows.strip_suffix(format.get_separator()))
+            .then(|| [vrps[0], vrps[vrps.len() - 1]])
+    };
+    let load_bounds = |(chunk, position): (&TextChunk, _)| {
+        get_or_compute(&(chunk.id(), position, is_json), || StoredChunk(check_chunk(chunk, position))).0
+    };
+    let bounds: Option<Vec<_>> = list_chunks(text).map(load_bounds).collect();
+    bounds.is_some_and(|bounds| !bounds.is_empty() && bounds.is_sorted_by(|earlier, later| earlier[1] < later[0]))
 }
 
 fn build_list(vrps: &[Vrp]) -> PrefixList {
     PrefixList::from_vrps("rpki_covered".to_owned(), vrps.iter().map(|vrp| (vrp.asn, vrp.range)))
 }
 
-fn list_chunks(text: &SourceText) -> impl Iterator<Item = (&TextChunk, Position)> {
+fn list_chunks(text: &SourceText) -> impl ExactSizeIterator<Item = (&TextChunk, Position)> {
     let chunks = text.chunks();
     chunks.iter().enumerate().map(|(index, chunk)| (chunk, [index == 0, index + 1 == chunks.len()]))
 }
 
-/// Returns the rows that only the first text has, and those that only the second has, possibly with common ones in both. Fails
-/// if many chunks differ, or unless the second has the stored form. The first must have it.
-fn list_changed_rows(is_json: bool, texts: [&SourceText; 2]) -> Option<[Vec<(u32, PrefixRange)>; 2]> {
-    let mut balances = HashMap::<_, (isize, &TextChunk)>::default();
-    for (text, sign) in texts.into_iter().zip([-1, 1]) {
-        list_chunks(text)
-            .for_each(|(chunk, position)| balances.entry((chunk.id(), position)).or_insert((0, chunk)).0 += sign);
-    }
-    balances.retain(|_, (balance, _)| *balance != 0);
-    (balances.len() / 2 < texts[1].chunks().len() / MAX_CHANGED_FRACTION).then_some(())?;
-    let mut rows = [Vec::new(), Vec::new()];
-    for ((_, position), (balance, chunk)) in balances {
-        let vrps = parse_stored_rows(is_json, chunk, position).filter(|_| balance.abs() == 1)?;
-        rows[usize::from(balance > 0)].extend(vrps.iter().map(|vrp| (vrp.asn, vrp.range)));
-    }
-    Some(rows)
+/// Returns the rows of `text`, without what precedes the first and follows the last.
+fn strip_frame<'a>(format: &DataFormat, text: &'a str, [is_first, is_last]: Position) -> Option<&'a str> {
+    let (header, footer) = format.get_header_and_footer();
+    text.strip_prefix(if is_first { &header } else { "" })?.strip_suffix(if is_last {
+        footer
+    } else {
+        format.get_separator()
+    })
 }
 
 /// Parses whole lines of the stored form, of which at least one is a row.
-pub(super) fn parse_stored_rows(is_json: bool, text: &str, [is_first, is_last]: Position) -> Option<Vec<Vrp>> {
-    let format = if is_json { DataFormat::VrpJson } else { DataFormat::VrpCsv };
-    let ((header, footer), separator) = (format.get_header_and_footer(), format.get_separator());
-    let row = if is_json { JSON_ROW } else { CSV_ROW };
-    let rows = text.strip_prefix(if is_first { &header } else { "" })?.strip_suffix(if is_last {
-        footer
-    } else {
-        separator
-    })?;
+pub(super) fn parse_stored_rows(is_json: bool, text: &str, position: Position) -> Option<Vec<Vrp>> {
+    let (format, row) = if is_json { (DataFormat::VrpJson, JSON_ROW) } else { (DataFormat::VrpCsv, CSV_ROW) };
+    let (rows, separator) = (strip_frame(&format, text, position)?, format.get_separator());
     let (mut rest, mut vrps) = (rows.as_bytes(), Vec::new());
     loop {
         poll_cancellation();
@@ -155,7 +152,7 @@ mod tests {
         let rows: Vec<_> = (0..30_000).map(format_row).collect();
         let parse_table = |rows: &[String]| {
             let text = format!("ASN,IP Prefix,Max Length\n{}", rows.concat());
-            let result = VrpTable::parse("changed.csv", &text.as_str().into());
+            let result = super::parse_table("changed.csv", &text.as_str().into());
             let expected = rpki::parse_export("changed.csv", &text).map(|entries| build_list(&entries.items));
             assert_eq!(result.clone().map(|(table, _)| table.list.key()), expected.map(|list| list.key()));
             result
@@ -182,7 +179,11 @@ mod tests {
             let stored = normalize_vrps(path, &export).unwrap().text.to_string();
             let parse_rows = |text: &str| parse_stored_rows(is_json(path), text, [true; 2]);
             assert_eq!(parse_rows(&stored).unwrap().len(), 3);
+            assert!(is_stored_form(path, &stored.as_str().into()));
             for text in list_mutations(&stored) {
+                if is_stored_form(path, &text.as_str().into()) {
+                    assert_eq!(normalize_vrps(path, &text).unwrap().text, text.as_str());
+                }
                 if let Some(vrps) = parse_rows(&text).filter(|vrps| vrps.is_sorted_by(Vrp::lt)) {
                     assert!(
                         rpki::parse_export(path, &text).and_then(|entries| entries.refuse_defect()) == Ok(vrps),

@@ -38,6 +38,8 @@ pub struct Module {
     pub imports: Vec<(String, RelativeSpan)>,
     pub attributes: Vec<AttributeDeclaration>,
     pub definitions: Vec<Definition>,
+    /// Identifies the names of `definitions`, and which of them have parameters.
+    pub(crate) names_fingerprint: crate::ir::Fingerprint,
     pub policies: Vec<Definition>,
     /// The condition of each `external`.
     pub externals: Vec<Expr>,

@@ -27,7 +27,10 @@ impl Parser<'_> {
         } else if self.consume_if("attribute") {
             module.attributes.push(self.parse_attribute()?);
         } else if self.consume_if("let") {
-            module.definitions.push(self.parse_definition(true)?);
+            let definition = self.parse_definition(true)?;
+            let name = (&definition.name.text, definition.parameters.is_empty());
+            module.names_fingerprint = crate::ir::compute_fingerprint(&(module.names_fingerprint, name));
+            module.definitions.push(definition);
         } else if self.consume_if("policy") {
             module.policies.push(self.parse_definition(false)?);
         } else if self.consume_if("external") {

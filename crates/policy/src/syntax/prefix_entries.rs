@@ -1,14 +1,14 @@
 //! The prefixes of a file or of a literal list, which every version of a policy with the same text shares.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use ipnet::IpNet;
 
 use super::ast::{MatchType, PrefixEntry};
 use crate::PrefixList;
+use crate::registry::ParsedExport;
 
 /// A set of [`PrefixEntry`].
-#[derive(Debug)]
 pub struct PrefixEntries {
     /// The number of entries as they are written, and the prefix of the first.
     pub(crate) entry_count: usize,
@@ -20,6 +20,14 @@ pub struct PrefixEntries {
     /// The results of [`Self::get_list`]. That for `exact` is built on demand if all entries are bare.
     list: PrefixList,
     exact_list: OnceLock<PrefixList>,
+    /// Lets a refresh of the file find `list`.
+    _export: Option<Arc<ParsedExport>>,
+}
+
+impl std::fmt::Debug for PrefixEntries {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("PrefixEntries").field(&self.list).field(&self.has_bare_block).finish()
+    }
 }
 
 impl PrefixEntries {
@@ -40,7 +48,15 @@ impl PrefixEntries {
             has_bare_block,
             list: build_list(MatchType::OrLonger),
             exact_list,
+            _export: None,
         }
+    }
+
+    /// The entries of a `bgpq4` list, which are distinct and have their lengths.
+    pub(crate) fn from_export(export: Arc<ParsedExport>, first_prefix: IpNet) -> Self {
+        let (entry_count, first_prefix) = (export.list.ranges().len(), Some(first_prefix));
+        let list = export.list.with_name(&format_abbreviation(first_prefix, entry_count));
+        Self { entry_count, first_prefix, list, _export: Some(export), ..Self::new(Vec::new()) }
     }
 
     pub(super) fn with_text_length(self, text_length: usize) -> Self {

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use metaroute_policy::ir::CompiledPolicy;
 use metaroute_policy::{Sources, analyze, compile};
+use proptest::prelude::*;
 
 #[test]
 fn reused_rule_has_all_its_effects() {
@@ -74,5 +75,61 @@ fn rule_is_checked_again_after_a_change_of_anything_that_it_reads() {
         let edited = create_sources(&original.replace(old, new));
         let program = compile(&edited).unwrap().program;
         assert!(program != base.program && program == analyze(&edited).policy.unwrap().program, "{new}");
+    }
+}
+
+/// The lists and symbols that each row adds before its use of two RPKI exports, and the last byte of the prefix of each export.
+type Version = (Vec<u8>, [u8; 2]);
+
+fn create_version((rows, exports): &Version) -> Sources {
+    let format_row = |(index, &kind): (usize, &u8)| {
+        let rule = match kind % 4 {
+            0 => String::new(),
+            1 => format!("if prefix in [{kind}.0.0.0/8] then add 2 else"),
+            2 => format!("if router.name == \"r{kind}\" then add 3 else"),
+            _ => "if rpki_valid(\"b.csv\", link.asn) then add 4 else".to_owned(),
+        };
+        format!("{index} => {rule} sanity,\n")
+    };
+    let root = format!(
+        "attribute link.asn: 0..999  let sanity = if rpki_invalid(\"a.csv\", link.asn) then prohibit else add 1
+        policy test = distance(max = 99) {{ originate 0  extend match link.asn {{ {} _ => keep }} }}",
+        rows.iter().enumerate().map(format_row).join("")
+    );
+    let [a, b] = exports.map(|byte| format!("ASN,IP Prefix,Max Length\nAS1,10.0.{byte}.0/24,24\n"));
+    Sources::new(
+        "test.mr",
+        [("test.mr", root), ("a.csv", a), ("b.csv", b)].map(|(name, text)| (name.into(), text)).into(),
+    )
+}
+
+#[test]
+fn refresh_of_an_rpki_export_checks_few_rules_again() {
+    let [base, refreshed] =
+        [[1, 2], [3, 2]].map(|exports| create_version(&((0..=255).cycle().take(900).collect(), exports)));
+    let (_base, expected) = (compile(&base).unwrap(), analyze(&refreshed).policy.unwrap());
+    assert!(compile(&refreshed).unwrap().checked_step_count < expected.checked_step_count / 3);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(12))]
+
+    /// Each edit derives a version from an earlier one, and all stay in memory. The exports are often equal.
+    #[test]
+    fn branching_edits_compile_as_they_do_alone(
+        rows in prop::collection::vec(any::<u8>(), 300),
+        edits in prop::collection::vec((any::<prop::sample::Index>(), 0..300_usize, any::<u8>(), [0..3_u8, 0..3_u8]), 12),
+    ) {
+        let (mut versions, mut compiled) = (vec![(rows, [0, 1])], Vec::new());
+        for (parent, index, kind, exports) in edits {
+            let mut rows = parent.get(&versions).0.clone();
+            rows[index] = kind;
+            versions.push((rows, exports));
+            let sources = create_version(&versions[versions.len() - 1]);
+            let (actual, expected) = (compile(&sources).unwrap(), analyze(&sources).policy.unwrap());
+            prop_assert!(actual.program == expected.program && actual.warnings == expected.warnings);
+            compiled.push(CompiledPolicy::new(actual.into()));
+            prop_assert!(compiled[compiled.len() - 1].recompile().is_some());
+        }
     }
 }

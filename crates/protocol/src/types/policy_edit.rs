@@ -5,9 +5,9 @@ use itertools::{
     EitherOrBoth::{Both, Left, Right},
     Itertools,
 };
-use metaroute_policy::{SourceText, Sources, TextBuilder};
+use metaroute_policy::{SourceText, Sources, TextBuilder, TextChunk};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use utoipa::ToSchema;
 
 /// The files in which a policy differs from that of `version`.
@@ -48,6 +48,34 @@ fn list_parts(old: &str, new: &str) -> Vec<TextPart> {
     parts
 }
 
+/// As [`list_parts`], but reads only the chunks that the texts do not share.
+fn compare_texts(old: &SourceText, new: &SourceText) -> Vec<TextPart> {
+    let old_indexes: HashMap<_, _> = old.chunks().iter().map(TextChunk::id).zip(0..).collect();
+    let shared = (0..).zip(new.chunks()).filter_map(|(index, chunk)| Some([*old_indexes.get(&chunk.id())?, index]));
+    let (mut parts, mut starts) = (Vec::new(), [0, 0]);
+    for ends in shared.chain([[old.chunks().len(), new.chunks().len()]]) {
+        if ends[0] < starts[0] {
+            continue;
+        }
+        let [old_text, new_text] = [(old, 0), (new, 1)]
+            .map(|(text, side)| text.get_range(text.get_chunk_offset(starts[side])..text.get_chunk_offset(ends[side])));
+        parts.extend(list_parts(&old_text, &new_text).into_iter().map(|part| match part {
+            TextPart::Old(range) => TextPart::Old(range.map(|bound| old.get_chunk_offset(starts[0]) + bound)),
+            part => part,
+        }));
+        starts = ends.map(|end| end + 1);
+        let get_range = || TextPart::Old([ends[0], starts[0]].map(|index| old.get_chunk_offset(index)));
+        parts.extend((ends[0] < old.chunks().len()).then(get_range));
+    }
+    let join_ranges = |left, right| match (left, right) {
+        (TextPart::Old([start, middle]), TextPart::Old([next, end])) if middle == next => {
+            Ok(TextPart::Old([start, end]))
+        }
+        pair => Err(pair),
+    };
+    parts.into_iter().coalesce(join_ranges).collect()
+}
+
 /// Returns `None` unless the ranges are in `old`, in ascending order and at the boundaries of characters.
 fn join_parts(old: &SourceText, parts: &[TextPart]) -> Option<SourceText> {
     let (mut builder, mut min_start) = (TextBuilder::default(), 0);
@@ -73,9 +101,7 @@ impl PolicyEdit {
         let files = pairs.filter_map(|pair| match pair {
             Left((name, _)) => Some((name.clone(), None)),
             Right((name, text)) => Some((name.clone(), Some(vec![TextPart::New(text.to_string())]))),
-            Both((_, old), (name, new)) => {
-                (old != new).then(|| (name.clone(), Some(list_parts(&old.to_text(), &new.to_text()))))
-            }
+            Both((_, old), (name, new)) => (old != new).then(|| (name.clone(), Some(compare_texts(old, new)))),
         });
         Self { version, root: new.root.clone(), files: files.collect() }
     }
@@ -93,9 +119,10 @@ impl PolicyEdit {
             edited.insert(name.clone(), text);
         }
         let edited = Sources::from_texts(&self.root, edited.into()).normalize_files();
-        let kept = old.files.iter().filter(|(name, _)| !self.files.contains_key(*name));
-        let files = kept.chain(edited.files.iter()).map(|(name, text)| (name.clone(), text.clone()));
-        Ok(Sources::from_texts(self.root, files.collect()))
+        let mut files = old.files.clone();
+        self.files.keys().for_each(|name| _ = files.remove(name));
+        edited.files.into_iter().for_each(|(name, text)| _ = files.insert(name, text));
+        Ok(Sources::from_texts(self.root, files))
     }
 }
 
@@ -121,7 +148,7 @@ mod tests {
                 (0..50_000).filter(|index| index % divisor > 0).map(|index| format!("AS{index},10.0.0.0/8\n")),
             )
         });
-        let parts = list_parts(&old, &new);
+        let parts = compare_texts(&old.as_str().into(), &new.as_str().into());
         assert!(crate::encode_value(&parts).len() < new.len() / 20);
         assert!(join_parts(&old.into(), &parts) == Some(new.into()));
     }

@@ -16,7 +16,7 @@ mod replay;
 use std::collections::VecDeque;
 use std::hash::Hash;
 use std::mem::discriminant;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use compact_str::CompactString;
 use foldhash::HashMap;
@@ -24,6 +24,7 @@ use foldhash::HashMap;
 use super::allow_list::AllowLists;
 use super::expand::{DefinitionId, FrameId};
 use super::prefix::ListCharge;
+use super::symbols::SymbolText;
 use super::{Checker, Term};
 use crate::compile::ModuleFile;
 use crate::file_table::FileTable;
@@ -34,7 +35,7 @@ use crate::syntax::ast::RelativeSpan;
 use crate::syntax::{Items, SyntaxSize, hash_range};
 use crate::weak_cache::{Retained, find_value};
 use crate::{AttributeId, ComponentKind, Domain, Operand, PrefixList, PrefixListId, Span, Value};
-use placement::Placement;
+use placement::Placements;
 pub(super) use relocation::Relocate;
 
 /// A smaller definition is checked about as fast as it would be replayed.
@@ -59,6 +60,8 @@ pub(super) enum Event {
     Symbol(Value, Option<AttributeId>, Span),
     /// It has the list if the program's has another name or slot.
     List(PrefixListId, ListCharge, Option<PrefixList>),
+    /// The table of an RPKI export, and the index of that file.
+    Table(PrefixListId, u32),
     /// Something that no trace can hold.
     Untraceable,
 }
@@ -115,14 +118,13 @@ impl Tracer {
 /// The *regions* of a trace are the text of its unit, of its definitions and of its `arguments`. Outside `placement`, the `file`
 /// of a span is the index of a region, and its offsets count from the start of that.
 struct Trace<T> {
-    /// That of its last use, which the next one is likely to have.
-    placement: Mutex<Arc<Placement<T>>>,
+    placements: Placements<T>,
     reads: Arc<Reads>,
     arguments: Vec<ArgumentUse>,
     /// The first use of `router.name`, of each quoted symbol with each attribute, and of each list.
     router_name: Option<Span>,
-    symbols: Vec<(CompactString, Option<AttributeId>, Span)>,
-    lists: Vec<(PrefixList, ListCharge)>,
+    symbols: Vec<(SymbolText, Option<AttributeId>, Span)>,
+    lists: Vec<ListUse>,
     allow_lists: AllowLists,
     present_operands: Vec<Operand>,
     /// Without the prefixes of `lists`.
@@ -138,6 +140,12 @@ pub(super) struct Reads {
     definitions: Vec<(CompactString, Fingerprint)>,
     undefined_names: Vec<CompactString>,
     files: Vec<FileUse>,
+}
+
+enum ListUse {
+    List(PrefixList, ListCharge),
+    /// The key of an RPKI export. Most rules of a policy can read one, so a trace is valid for any content.
+    Table(CompactString),
 }
 
 /// An argument of a call around the unit.

@@ -3,12 +3,45 @@
 //! Most of an edited policy has the positions and ids that it had before. There the versions share the results of each trace, and
 //! checking that its reads are unchanged takes one comparison for each file.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use itertools::Itertools;
+use smallvec::SmallVec;
 
 use super::{Checker, Trace, Unit};
 use crate::{ListKey, PrefixListId, Span, Value};
+
+/// The number of placements that a trace finds again, besides its first.
+const MAX_PLACEMENT_COUNT: usize = 8;
+
+/// The placements of a trace. An edit and its merge into a later version are compiled by turns, and each needs its own.
+pub(super) struct Placements<T> {
+    first: Arc<Placement<T>>,
+    /// The newest first. The versions that have one own it.
+    others: Mutex<Vec<Weak<Placement<T>>>>,
+}
+
+impl<T> Placements<T> {
+    pub(super) fn new(first: Placement<T>) -> Self {
+        Self { first: first.into(), others: Mutex::default() }
+    }
+
+    fn lock_others(&self) -> MutexGuard<'_, Vec<Weak<Placement<T>>>> {
+        self.others.lock().expect("no thread panics while it has the lock")
+    }
+
+    /// The result is not empty.
+    pub(super) fn list_placements(&self) -> SmallVec<[Arc<Placement<T>>; 4]> {
+        [self.first.clone()].into_iter().chain(self.lock_others().iter().rev().filter_map(Weak::upgrade)).collect()
+    }
+
+    pub(super) fn add_placement(&self, placement: &Arc<Placement<T>>) {
+        let mut others = self.lock_others();
+        others.retain(|other| other.strong_count() > 0);
+        others.truncate(MAX_PLACEMENT_COUNT - 1);
+        others.insert(0, Arc::downgrade(placement));
+    }
+}
 
 /// The results of a trace in a program that has these `sites`, and these ids for its symbols and lists.
 pub(super) struct Placement<T> {
@@ -69,19 +102,27 @@ impl Checker<'_> {
         Arc::new(Sites { regions, data_files, file_stamps })
     }
 
-    /// Returns the sites of `trace`, which are often the `last` ones. Fails unless all that it has read is unchanged.
-    pub(super) fn find_sites<T>(&mut self, trace: &Trace<T>, unit: Unit, last: &Arc<Sites>) -> Option<Arc<Sites>> {
+    /// Returns the sites of `trace`, which are often those of one of its `placements`. Fails unless all that it has read is unchanged.
+    pub(super) fn find_sites<T>(
+        &mut self,
+        trace: &Trace<T>,
+        unit: Unit,
+        placements: &[Arc<Placement<T>>],
+    ) -> Option<Arc<Sites>> {
         let reads = &trace.reads;
         (!reads.undefined_names.iter().any(|name| self.definitions.contains_key(name.as_str()))).then_some(())?;
         let has_stamp = |&(file, stamp): &(u32, u64)| self.tracer.file_stamps.get(file as usize) == Some(&stamp);
         // No name has two definitions, so an unchanged file still defines what it did.
-        if trace.arguments.is_empty() && last.regions[0] == unit.span && last.file_stamps.iter().all(has_stamp) {
-            return Some(last.clone());
+        let is_unchanged = |sites: &&Arc<Sites>| {
+            trace.arguments.is_empty() && sites.regions[0] == unit.span && sites.file_stamps.iter().all(has_stamp)
+        };
+        if let Some(sites) = placements.iter().map(|placement| &placement.sites).find(is_unchanged) {
+            return Some(sites.clone());
         }
-        let mut regions = Vec::with_capacity(last.regions.len());
+        let mut regions = Vec::with_capacity(1 + reads.definitions.len() + trace.arguments.len());
         regions.push(unit.span);
         for (name, fingerprint) in &reads.definitions {
-            let definition = self.definitions.get(name.as_str())?;
+            let definition = &self.definitions[self.definitions.get_index_of(name)?];
             (definition.compute_fingerprint(self.files) == *fingerprint).then(|| regions.push(definition.span))?;
         }
         for argument in &trace.arguments {

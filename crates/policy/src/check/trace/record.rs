@@ -6,11 +6,14 @@ use foldhash::{HashSet, fast::RandomState};
 use indexmap::IndexSet;
 use itertools::Itertools;
 
-use super::placement::{Placement, RegionIndex};
+use super::super::Declared;
+use super::super::symbols::SymbolText;
+use super::placement::{Placement, Placements, RegionIndex};
 use super::relocation::Relocation;
-use super::{ArgumentUse, Checker, Event, FileUse, Reads, Relocate, Trace, Unit};
+use super::{ArgumentUse, Checker, Event, FileUse, ListUse, Reads, Relocate, Trace, Unit};
 use crate::Value;
 use crate::ir::Fingerprint;
+use crate::load::FileKind;
 use crate::weak_cache::insert_value;
 
 /// A trace copies the reads of those within it, which must have at most this many steps for each that it saves.
@@ -77,13 +80,14 @@ impl Checker<'_> {
         let (mut definitions, mut arguments, mut files) =
             <(IndexSet<_, RandomState>, IndexSet<_, RandomState>, IndexSet<_, RandomState>)>::default();
         let (mut undefined_names, mut symbol_uses, mut list_uses) = <(HashSet<_>, HashSet<_>, HashSet<_>)>::default();
-        let mut list_ids = Vec::new();
+        let (mut list_ids, mut tables) = (Vec::new(), Vec::new());
         let (mut router_name, mut symbols, mut lists) = (None, Vec::new(), Vec::new());
         for event in self.tracer.events.range(first_event..) {
             match *event {
                 Event::Definition(id) => _ = definitions.insert(id),
                 Event::UndefinedName(ref name) => _ = undefined_names.insert(name.clone()),
                 Event::Argument(frame, index) if frame < start.frame_count => _ = arguments.insert((frame, index)),
+                Event::File(_, FileKind::Vrps) => {}
                 Event::File(file, kind) => _ = files.insert((file, kind)),
                 Event::Replay(ref reads) => {
                     for (name, _) in &reads.definitions {
@@ -100,9 +104,19 @@ impl Checker<'_> {
                 }
                 Event::List(id, charge, ref renamed) if list_uses.insert(charge.key) => {
                     list_ids.push(id);
-                    lists.push((renamed.as_ref().unwrap_or(&self.program.prefix_lists[id]).clone(), charge));
+                    lists.push(ListUse::List(
+                        renamed.as_ref().unwrap_or(&self.program.prefix_lists[id]).clone(),
+                        charge,
+                    ));
                 }
-                Event::Argument(..) | Event::Symbol(..) | Event::List(..) => {}
+                Event::Table(id, file) if !tables.contains(&(id, file)) => {
+                    // The results do not tell which of two files with equal tables a rule reads.
+                    (self.program.prefix_lists[id].is_vrp_table() && !list_ids.contains(&id)).then_some(())?;
+                    tables.push((id, file));
+                    list_ids.push(id);
+                    lists.push(ListUse::Table(self.files.get_key(file).into()));
+                }
+                Event::Argument(..) | Event::Symbol(..) | Event::List(..) | Event::Table(..) => {}
                 Event::Untraceable => return None,
             }
         }
@@ -125,19 +139,19 @@ impl Checker<'_> {
             FileUse { key: self.files.get_key(file).into(), kind, fingerprint, size: parsed.size, _parsed: parsed }
         };
         let describe_symbol = |&(symbol, attribute, span): &(Value, _, _)| {
-            (self.program.symbols[symbol as usize].as_str().into(), attribute, map_span(span))
+            (SymbolText::new(&self.program.symbols[symbol as usize]), attribute, map_span(span))
         };
         let relocation = Relocation::new(self, map_span);
         let symbol_ids = symbols.iter().map(|&(id, ..)| id).collect();
         let list_slots = self.get_list_slots(&list_ids).collect();
         let placement = Placement { items: results.to_vec().into(), sites, symbol_ids, list_ids, list_slots };
         let describe_definition = |id| {
-            let (&name, definition) = self.definitions.get_index(id).expect("the id is that of a definition");
-            (name.into(), definition.compute_fingerprint(self.files))
+            let definition: &Declared = &self.definitions[id];
+            (definition.syntax.name.text.clone(), definition.compute_fingerprint(self.files))
         };
         lists.shrink_to_fit();
         Some(Trace {
-            placement: Arc::new(placement).into(),
+            placements: Placements::new(placement),
             reads: Arc::new(Reads {
                 definitions: definitions.into_iter().map(describe_definition).collect(),
                 undefined_names: undefined_names.into_iter().collect(),

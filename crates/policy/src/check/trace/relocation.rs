@@ -38,17 +38,17 @@ impl Relocate for u64 {
     }
 }
 
-pub(super) struct Relocation<'c, P> {
-    checker: &'c Checker<'c>,
+pub(super) struct Relocation<'c, 'a, P> {
+    checker: &'c Checker<'a>,
     /// The ids that change. That of an enum value is fixed by the environment.
     pub symbols: HashMap<Value, Value>,
     pub lists: HashMap<PrefixListId, PrefixListId>,
     map_span: P,
 }
 
-impl<'c, P: Fn(Span) -> Span> Relocation<'c, P> {
+impl<'c, 'a, P: Fn(Span) -> Span> Relocation<'c, 'a, P> {
     /// Changes only spans.
-    pub(super) fn new(checker: &'c Checker<'c>, map_span: P) -> Self {
+    pub(super) fn new(checker: &'c Checker<'a>, map_span: P) -> Self {
         Self { checker, symbols: HashMap::default(), lists: HashMap::default(), map_span }
     }
 
@@ -71,7 +71,7 @@ impl<'c, P: Fn(Span) -> Span> Relocation<'c, P> {
     }
 }
 
-impl<P: Fn(Span) -> Span> Renumbering for Relocation<'_, P> {
+impl<P: Fn(Span) -> Span> Renumbering for Relocation<'_, '_, P> {
     fn keeps_ids(&self) -> bool {
         self.symbols.is_empty() && self.lists.is_empty()
     }

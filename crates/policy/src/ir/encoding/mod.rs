@@ -112,7 +112,8 @@ impl Locations {
 impl CompiledPolicy {
     /// The result keeps the terms in memory too, so that the conversion of a later version finds them.
     pub fn encode<N: EncodedNode>(&self) -> Encoded<N> {
-        let Rules { terms: Terms { parts, originations, route_tests, rule_count }, known_members } = &*self.rules;
+        let Rules { terms: Terms { parts, originations, route_tests, rule_count, node_cache: _ }, known_members } =
+            &*self.rules;
         let (lists, list_hashes) = lists::encode_lists(self.prefix_lists());
         let always = create_constant(true);
         let rules = parts
@@ -144,7 +145,10 @@ impl CompiledPolicy {
         let route_tests =
             parts.split_off((2 * known_members.len()).checked_sub(1).filter(|&count| count <= parts.len())?);
         let originations = parts.split_off(known_members.len());
-        let rules = Rules { terms: Terms { parts, originations, route_tests, rule_count }, known_members };
+        let rules = Rules {
+            terms: Terms { parts, originations, route_tests, rule_count, node_cache: Default::default() },
+            known_members,
+        };
         let prefix_lists = lists.map(|(_, list)| list.clone()).collect();
         Some(Self::from_decoded(
             declarations,
