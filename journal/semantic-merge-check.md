@@ -88,3 +88,18 @@ What remains is proportional to the policy: the second compilation, and two pass
 - **Two RPKI refreshes.** A VRP that both removed looked like a removed rule, which a new customer's filter might replace. Merging through
   each intermediate version would decide that, at one compilation for each. Instead, a conflict is checked once more against a base with
   the RPKI changes that both sides have. Only a conflict pays for it: 0.4 s at 3,000 rules.
+
+## An exception to a shared definition
+
+In three of four bursts on an old base, the check refused the edit of a group's preference, because a colleague had given one member another.
+The contract does not require that. It constrains the routes that one side treats as the base does, and here both sides change the route.
+
+| rule for a route that both sides change | result |
+|---|---|
+| Always a conflict | About one edit in 20 was refused, and repeating it gave the same text. |
+| The merge may treat it as either side does | A drain hides a colleague's new branch entirely. Rejected. |
+| The same, if the other edit keeps an effect | Two new branches of one list get an order that nobody chose. Rejected. |
+| The same, if the other edit is in an earlier step that an assignment overwrites | Built, and a test refuted it: the search removes the steps that all versions have, so it saw an effect that a later step erased. |
+| The same, if the other edit changes an operation at several uses of a definition | Chosen. Whoever wrote the exception put it before that use. |
+
+The effect is found by a second search, which compares the merge with the side that wins. An exception that repeats the base's value still conflicts, as the contract requires.

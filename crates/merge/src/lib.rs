@@ -28,6 +28,6 @@ pub use conflict::{Conflict, Excerpt, Merge, MergeVersions};
 pub use inventory_diff::{InventoryDiff, TableDiff};
 pub use inventory_merge::{MergedInventory, merge_inventories};
 pub use item_diff::{ChangeSet, ChangedLine, Item, ItemDiff};
-pub use semantic_check::{CheckError, MergeChecker, SemanticConflict, check_merge};
+pub use semantic_check::{CheckError, MergeChecker, SemanticConflict, check_merge, prepare_merge_checks};
 pub use source_diff::{SourceDiff, has_changed_files};
 pub use source_merge::{find_invalid_file, merge_policies, merge_sources, merge_with_local_precedence, rename_root};

@@ -33,29 +33,32 @@ const ACTIONS: [&str; 8] = [
 /// One of each class that the lists distinguish.
 const PREFIXES: [&str; 6] = ["1::/16", "1::/32", "1:5::/32", "2::/16", "2::/32", "3::/16"];
 
-/// The branches of two steps, those of `nested`, the `deny` rules and the operands of `shared`. A rule is a sort key and
-/// the indexes of a condition and an action.
-type Rules = [Vec<(u8, usize, usize)>; 5];
+/// The rows of a long `match`. Most of them only use `nested`.
+const ROW_COUNT: u8 = 40;
+
+/// The branches of two steps, those of `nested`, the `deny` rules, the operands of `shared` and the branches in the rows. A
+/// rule is a sort key and the indexes of a condition and an action.
+type Rules = [Vec<(u8, usize, usize)>; 6];
 /// A list of [`Rules`], a sort key, and the rule that replaces those from that key to the second, if any.
 type Edit = (usize, u8, u8, Option<(usize, usize)>);
 
 fn generate_rules() -> impl Strategy<Value = Rules> {
     let rule = (any::<u8>(), 0..CONDITIONS.len(), 0..ACTIONS.len());
     let list = prop_oneof![3 => prop::collection::vec(rule.clone(), 0..4), 1 => prop::collection::vec(rule, 17..24)];
-    prop::array::uniform5(list)
+    prop::array::uniform6(list)
 }
 
 fn generate_edits(count: std::ops::Range<usize>) -> impl Strategy<Value = Vec<Edit>> {
     let rule = prop::option::weighted(0.6, (0..CONDITIONS.len(), 0..ACTIONS.len()));
-    prop::collection::vec((0..5_usize, any::<u8>(), prop_oneof![Just(0), 0..90_u8], rule), count)
+    prop::collection::vec((0..6_usize, any::<u8>(), prop_oneof![Just(0), 0..90_u8], rule), count)
 }
 
-fn compile_rules(mut rules: Rules, edits: &[&[Edit]]) -> Policy {
+fn compile_rules(mut rules: Rules, edits: &[&[Edit]], row_count: u8) -> Policy {
     for &(list, key, length, rule) in edits.iter().copied().flatten() {
         rules[list].retain(|old| !(key..key.saturating_add(length)).contains(&old.0));
         rules[list].extend(rule.map(|(condition, action)| (key, condition, action)));
     }
-    let format_list = |list: usize, template: &str| {
+    let format_rules = |list: usize, template: &str, keys: std::ops::RangeInclusive<u8>| {
         // The definitions do not use themselves.
         let (conditions, actions) =
             (if list == 4 { &CONDITIONS[..10] } else { &CONDITIONS }, if list == 2 { &ACTIONS[..5] } else { &ACTIONS });
@@ -64,12 +67,16 @@ fn compile_rules(mut rules: Rules, edits: &[&[Edit]]) -> Policy {
                 .replace('C', conditions[condition % conditions.len()])
                 .replace('A', actions[action % actions.len()])
         };
-        rules[list].iter().sorted().take(if list < 3 { usize::MAX } else { 3 }).map(format_rule).join("\n")
+        let selected = rules[list].iter().filter(|rule| keys.contains(&rule.0)).sorted();
+        selected.take(if list < 3 { usize::MAX } else { 3 }).map(format_rule).join("\n")
     };
+    let format_list = |list, template| format_rules(list, template, 0..=u8::MAX);
+    let format_row = |row| format!("{row} => {} nested,", format_rules(5, "if C then A else", 6 * row..=6 * row + 5));
+    let rows = (0..row_count).map(format_row).join("\n");
     let [first, second, nested] = [0, 1, 2].map(|list| format_list(list, "if C then A else"));
     let text = format!(
-        "attribute link.a: 0..3  attribute link.b: 0..3  let nested = {nested} keep  let shared = {} false
-         policy p = filter(distance(max = 9_999) {{ originate 0  extend do {{ {first} keep, {second} keep }} }}) {{ {} deny false }}",
+        "attribute link.a: 0..3  attribute link.b: 0..3  attribute link.c: 0..99  let nested = {nested} keep  let shared = {} false
+         policy p = filter(distance(max = 9_999) {{ originate 0  extend do {{ {first} keep, {second} match link.c {{ {rows} _ => keep }} }} }}) {{ {} deny false }}",
         format_list(4, "(C) or"),
         format_list(3, "deny link.b == 2 and (C)"),
     );
@@ -78,7 +85,7 @@ fn compile_rules(mut rules: Rules, edits: &[&[Edit]]) -> Policy {
 
 struct Input<'a> {
     program: &'a Program,
-    values: [Value; 2],
+    values: [Value; 3],
     prefix: &'a str,
 }
 
@@ -99,11 +106,16 @@ fn compute_weight(input: &Input) -> Option<Value> {
     Some(value)
 }
 
-fn is_correct([base, local, deployed, merged]: [Option<Value>; 4]) -> bool {
-    match [base, local, deployed, merged] {
+/// `winners` are the sides that may override the other, because that one's edit has an effect for some input.
+fn is_correct(weights @ [base, local, deployed, merged]: [Option<Value>; 4], winners: &[usize]) -> bool {
+    match weights {
         [Some(base), Some(local), Some(deployed), Some(merged)] => (0..3).all(|digit| {
-            let [base, local, deployed, merged] = [base, local, deployed, merged].map(|sum| (sum >> (4 * digit)) & 15);
-            (local == deployed && merged == local) || merged + base == local + deployed
+            let winners = if local != base && deployed != base { winners } else { &[] };
+            let counts @ [base, local, deployed, merged] =
+                [base, local, deployed, merged].map(|sum| (sum >> (4 * digit)) & 15);
+            (local == deployed && merged == local)
+                || merged + base == local + deployed
+                || winners.iter().any(|&side| counts[side] == merged)
         }),
         _ if local.is_some() == deployed.is_some() => merged.is_some() == local.is_some(),
         // The side that prohibits the route may have added a rule for it, which wins.
@@ -111,25 +123,51 @@ fn is_correct([base, local, deployed, merged]: [Option<Value>; 4]) -> bool {
     }
 }
 
+/// Asserts that the merge is refused, or right for every input. With `faults`, it also has an edit that no side made.
+fn check_random_merge(rules: &Rules, [local, deployed, faults]: &[Vec<Edit>; 3], row_count: u8) {
+    let edits: [&[&[Edit]]; 4] = [&[], &[local], &[deployed], &[local, deployed, faults]];
+    let policies = edits.map(|edits| compile_rules(rules.clone(), edits, row_count));
+    let [base, local, deployed, _] = policies.each_ref().map(|policy| &policy.sources);
+    let versions = MergeVersions { base, local, deployed };
+    if !versions.has_two_edits() || check_merge(versions, &policies[3], None).is_err() {
+        return;
+    }
+    let results =
+        Vec::from_iter(itertools::iproduct!(0..4, 0..4, 0..=row_count.into(), PREFIXES).map(|(a, b, c, prefix)| {
+            let compute =
+                |policy: &Policy| compute_weight(&Input { program: &policy.program, values: [a, b, c], prefix });
+            ((a, b, c, prefix), policies.each_ref().map(compute))
+        }));
+    let differs_from_merge = |&side: &usize| results.iter().any(|(_, weights)| weights[side] != weights[3]);
+    let winners = [1, 2].into_iter().filter(differs_from_merge).collect_vec();
+    for (input, weights) in results {
+        let texts = policies.iter().map(|policy| &policy.sources.files["a.mr"]).format("\n\n");
+        assert!(is_correct(weights, &winners), "{input:?}: {weights:?}\n{texts}");
+    }
+}
+
+fn generate_merge() -> impl Strategy<Value = [Vec<Edit>; 3]> {
+    [generate_edits(1..3), generate_edits(1..4), generate_edits(0..2)]
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(4000))]
 
-    /// With `faults`, the merged policy also has an edit that no side made.
     #[test]
-    fn an_accepted_merge_is_right_for_every_input(
+    fn an_accepted_merge_is_right_for_every_input(rules in generate_rules(), edits in generate_merge()) {
+        check_random_merge(&rules, &edits, 0);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
+    /// The merges of one base share the hashes of its rows.
+    #[test]
+    fn accepted_merges_of_a_long_match_are_right_for_every_input(
         rules in generate_rules(),
-        [local, deployed] in [generate_edits(1..3), generate_edits(1..4)],
-        faults in generate_edits(0..2),
+        merges in prop::collection::vec(generate_merge(), 4),
     ) {
-        let edits: [&[&[Edit]]; 4] = [&[], &[&local], &[&deployed], &[&local, &deployed, &faults]];
-        let policies = edits.map(|edits| compile_rules(rules.clone(), edits));
-        let [base, local, deployed, _] = policies.each_ref().map(|policy| &policy.sources);
-        let versions = MergeVersions { base, local, deployed };
-        if versions.has_two_edits() && check_merge(versions, &policies[3], None).is_ok() {
-            for (a, b, prefix) in itertools::iproduct!(0..4, 0..4, PREFIXES) {
-                let weights = policies.each_ref().map(|policy| compute_weight(&Input { program: &policy.program, values: [a, b], prefix }));
-                prop_assert!(is_correct(weights), "a = {a}, b = {b}, {prefix}: {weights:?}\n{}", policies.iter().map(|policy| &policy.sources.files["a.mr"]).join("\n\n"));
-            }
-        }
+        merges.iter().for_each(|edits| check_random_merge(&rules, edits, ROW_COUNT));
     }
 }

@@ -569,3 +569,35 @@ fn route_rules_merge_unless_both_sides_change_those_of_one_prefix() {
     let shared = "let y = router.a == 2\nlet z = false\npolicy p = filter(h) { discard y and z }";
     assert_replacements(shared, [("a == 2", "a == 3"), ("z = false", "z = true")], true);
 }
+
+#[test]
+fn an_edit_of_a_shared_definition_merges_with_an_exception_that_leaves_it_an_effect() {
+    let create_base = |rows| {
+        format!(
+            "let group = if link.d > 500 then set 250 else set 300 let x = if n.b in [9] then set 0 else match n.a {{ {rows} _ => keep }}"
+        )
+    };
+    let (shared, single) = (create_base("1 => group, 2 => group,"), create_base("1 => group,"));
+    for (base, exception, is_conflict) in [
+        (&shared, ("1 => ", "1 => if link.d == 7 then set 255 else "), false),
+        (&shared, ("[9]", "[9, 8]"), false),
+        (&shared, ("1 => group", "1 => set 255"), false),
+        // It treats its routes as the base does, so they must get the new value.
+        (&shared, ("1 => ", "1 => if link.d == 7 then set 300 else "), true),
+        (&shared, ("x = ", "x = if n.a < 3 then set 255 else "), true),
+        (&single, ("1 => ", "1 => if link.d == 7 then set 255 else "), true),
+    ] {
+        assert_replacements(base, [("set 300", "set 265"), exception], is_conflict);
+    }
+}
+
+#[test]
+fn overlapping_edits_of_a_list_that_every_row_reads_are_judged_for_every_row() {
+    let format_row =
+        |row| format!("{row} => if n.b == {} then prohibit else if prefix in a then prohibit else add 1,", row % 99);
+    let template = format!("let a = [@] let x = match n.a {{ {} _ => keep }}", (0..5_000).map(format_row).join("\n"));
+    assert_conflict(&template, ["9::/16", "9::/16, 2::/16", "9::/16, 2:5::/32"], false);
+    let [base, local] = ["9::/16, 1::/16", "9::/16"].map(|list| template.replace('@', list));
+    let moved = local.replace("\n4321 => if ", "\n4321 => if prefix in [1::/16] or ");
+    assert_conflict("@", [&base, &local, &moved], true);
+}

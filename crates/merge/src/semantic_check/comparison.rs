@@ -2,15 +2,19 @@
 
 use super::assumptions::Assumptions;
 use super::formula::{Formula, FormulaKind};
+use super::intervals::Intervals;
 use super::solver::{Budget, BudgetExceeded};
-use super::step::{ROUTE_LIMIT, Rule, Step, StepKind};
+use super::step::{Chain, ROUTE_LIMIT, Rule, Step, StepKind};
 use super::version::{PROHIBIT, Projection, compute_hash};
 use crate::conflict::{BASE, DEPLOYED, LOCAL, MERGED, merge_value};
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
+use smallvec::SmallVec;
 
 /// A chain with more rules has those that all versions share replaced by uninterpreted ones.
-const MAX_EXACT_RULE_COUNT: usize = 16;
+pub(super) const MAX_EXACT_RULE_COUNT: usize = 16;
+/// A comparison with more steps and rules is not expected to recur.
+const MAX_RECURRING_SIZE: usize = 128;
 
 /// How often something occurs in each version.
 type Counts = [usize; 4];
@@ -97,9 +101,12 @@ impl<'a> Comparison<'a> {
             {
                 return Ok(Progress::Incorrect);
             }
+            let row_counts =
+                count_hashes(self.steps.each_ref().map(|steps| steps.iter().flat_map(Step::hash_long_rows)));
+            let is_common_row = |hash| row_counts.get(&hash).is_some_and(|counts| !counts.contains(&0));
             self.replace_steps(|step, steps| {
                 is_converted |= matches!(step.kind, StepKind::Unconverted(..));
-                step.convert_rules().push_to(steps);
+                step.convert_rules(is_common_row).push_to(steps);
             });
             budget.count_visits(self.steps.iter().flatten().map(|step| 8 + 2 * step.list_rules().len()).sum())?;
             self.shorten_chains();
@@ -110,6 +117,17 @@ impl<'a> Comparison<'a> {
             return Ok(if self.has_correct_effects() { Progress::Correct } else { Progress::Incorrect });
         }
         Ok(Progress::Undecided)
+    }
+
+    /// Returns a hash of all that decides whether the steps are right, unless there are many.
+    pub(super) fn identify_steps(&self) -> Option<u64> {
+        let size: usize = self.steps.iter().flatten().map(|step| 1 + step.list_rules().len()).sum();
+        let hash_step = |hash, step: &Step| {
+            let actions = step.list_rules().iter().map(|rule| &rule.action).chain([step]);
+            actions.fold(compute_hash((hash, step.hash)), |hash, action| compute_hash((hash, action.get_inputs())))
+        };
+        (size <= MAX_RECURRING_SIZE)
+            .then(|| compute_hash(self.steps.each_ref().map(|steps| steps.iter().fold(0, hash_step))))
     }
 
     /// Whether the deployed version treats the inputs otherwise than the base.
@@ -251,8 +269,9 @@ impl<'a> Comparison<'a> {
         }))
     }
 
-    /// Returns an undecided condition. It belongs to the smaller edit, so that the search ends soon where it is false.
-    pub(super) fn select_condition(&self, assumptions: &Assumptions<'a>) -> Formula<'a> {
+    /// Returns at least one undecided condition. They are those of the smaller edit, so that the search ends soon where they
+    /// are false.
+    pub(super) fn list_edited_conditions(&self, assumptions: &Assumptions<'a>) -> Vec<&Formula<'a>> {
         // A later assignment makes the steps before it irrelevant.
         let (counts, steps) = (self.count_rules(), self.steps.iter().flat_map(|steps| steps.iter().rev()));
         let rules = steps.flat_map(Step::list_rules).filter(|rule| assumptions.evaluate(&rule.condition).is_none());
@@ -261,24 +280,76 @@ impl<'a> Comparison<'a> {
             let edited = rules.iter().filter(|rule| is_edited(&counts[&rule.compute_hash()], side));
             edited.map(|rule| &rule.condition).unique_by(|condition| condition.hash).collect_vec()
         });
-        let Some(conditions) = edits.into_iter().filter(|conditions| !conditions.is_empty()).min_by_key(Vec::len)
-        else {
-            return rules[0].condition.clone();
-        };
-        // The rows of a long `match` are bisected.
-        if let FormulaKind::In(variable, _) = conditions[0].load_kind() {
-            let ranges =
-                conditions[..conditions.len().div_ceil(2)].iter().flat_map(|condition| match condition.load_kind() {
-                    FormulaKind::In(other, values) if other == variable => values.ranges(),
-                    _ => &[],
-                });
-            let half = Formula::from_values(*variable, ranges.copied().collect());
-            if conditions.len() > 2 && assumptions.evaluate(&half).is_none() {
-                return half;
-            }
-        }
-        conditions[0].clone()
+        let conditions = edits.into_iter().filter(|conditions| !conditions.is_empty()).min_by_key(Vec::len);
+        conditions.unwrap_or_else(|| vec![&rules[0].condition])
     }
+
+    /// If several `conditions` are rows of a `match`, returns one subset of the inputs for each and one for the rest, each
+    /// without the rows of the others. That takes one pass over the rules.
+    pub(super) fn split_rows(
+        &self,
+        conditions: &[&Formula<'a>],
+        assumptions: &Assumptions<'a>,
+    ) -> Option<Vec<(Assumptions<'a>, Self)>> {
+        let (variable, _) = conditions[0].get_equality()?;
+        let get_value =
+            |condition: &Formula| condition.get_equality().filter(|test| test.0 == variable).map(|test| test.1);
+        let rows =
+            conditions.iter().filter_map(|&condition| Some((get_value(condition)?, condition))).unique_by(|row| row.0);
+        let rows = Some(rows.collect_vec()).filter(|rows| rows.len() > 1)?;
+        // For each step: the indexes of its rules by their values, with `None` for the rules that are no rows.
+        let indexes = self.steps.each_ref().map(|steps| {
+            let index_rules = |step: &Step| {
+                let mut indexes = HashMap::<_, SmallVec<[usize; 1]>>::default();
+                for (index, rule) in step.list_rules().iter().enumerate() {
+                    indexes.entry(get_value(&rule.condition)).or_default().push(index);
+                }
+                indexes
+            };
+            steps.iter().map(index_rules).collect_vec()
+        });
+        let count_others = |indexes: &HashMap<_, SmallVec<_>>| 1 + indexes.get(&None).map_or(0, SmallVec::len);
+        (indexes.iter().flatten().map(count_others).sum::<usize>() <= MAX_RECURRING_SIZE).then_some(())?;
+        let select_row = |value| {
+            let mut row = Self { projection: self.projection, steps: Default::default() };
+            for ((steps, indexes), selected) in self.steps.iter().zip(&indexes).zip(&mut row.steps) {
+                for (step, indexes) in steps.iter().zip(indexes) {
+                    let kept = [None, Some(value)].into_iter().filter_map(|key| indexes.get(&key)).flatten().sorted();
+                    let restrict = |chain: &Chain<'a>| {
+                        Step::from_rules(
+                            kept.map(|&index| chain.rules[index].clone()).collect(),
+                            chain.otherwise.clone(),
+                            false,
+                        )
+                    };
+                    step.get_chain().map_or_else(|| step.clone(), restrict).push_to(selected);
+                }
+            }
+            row
+        };
+        let any_row = Formula::from_values(variable, Intervals::from_values(rows.iter().map(|row| row.0)));
+        let rest = assumptions.clone().with_value(&any_row, false).map(|rest| (rest, self.clone()));
+        let subsets = (rows.iter().rev()).filter_map(|&(value, condition)| {
+            Some((assumptions.clone().with_value(condition, true)?, select_row(value)))
+        });
+        Some(rest.into_iter().chain(subsets).collect())
+    }
+}
+
+/// Returns the first of the undecided `conditions`. Many tests of one variable are bisected instead.
+pub(super) fn select_condition<'a>(conditions: &[&Formula<'a>], assumptions: &Assumptions<'a>) -> Formula<'a> {
+    if let FormulaKind::In(variable, _) = conditions[0].load_kind() {
+        let ranges =
+            conditions[..conditions.len().div_ceil(2)].iter().flat_map(|condition| match condition.load_kind() {
+                FormulaKind::In(other, values) if other == variable => values.ranges(),
+                _ => &[],
+            });
+        let half = Formula::from_values(*variable, ranges.copied().collect());
+        if conditions.len() > 2 && assumptions.evaluate(&half).is_none() {
+            return half;
+        }
+    }
+    conditions[0].clone()
 }
 
 /// Whether something with `counts` belongs to the edit of `side`, as that side made it or as the merge applied it.
@@ -288,14 +359,7 @@ fn is_edited(counts: &Counts, side: usize) -> bool {
 
 fn join_rules<'a>(rules: &[Rule<'a>], projection: Projection) -> Rule<'a> {
     let hash = rules.iter().fold(0, |hash, rule| compute_hash((hash, rule.compute_hash())));
-    let action = match projection {
-        _ if rules.iter().map(|rule| rule.action.hash).all_equal() => rules[0].action.clone(),
-        Projection::Operations => Step::from_effect(hash),
-        Projection::Prohibitions => {
-            Step::from_rule(Rule { condition: Formula::from_hash(!hash), action: Step::from_effect(PROHIBIT) })
-        }
-    };
-    Rule { condition: Formula::from_hash(hash), action }
+    Rule::from_joined(hash, rules.iter().map(|rule| &rule.action), projection)
 }
 
 /// Appends `step` to `steps` without the rules that `assumptions` decide. Returns whether that changed it.

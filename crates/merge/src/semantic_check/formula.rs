@@ -3,7 +3,7 @@
 use super::intervals::Intervals;
 use super::version::{Variable, Version, compute_hash};
 use itertools::Itertools;
-use metaroute_policy::{Condition, Operand, PrefixList, Source};
+use metaroute_policy::{Condition, Operand, PrefixList, Source, Value};
 use std::cell::OnceCell;
 use std::rc::Rc;
 
@@ -39,8 +39,12 @@ pub(super) struct PrefixTest<'a> {
 
 impl<'a> Formula<'a> {
     fn from_condition(condition: &'a Condition, version: &'a Version) -> Self {
+        Self::from_hashed_condition((condition, version.hash_condition(condition)), version)
+    }
+
+    fn from_hashed_condition((condition, hash): (&'a Condition, u64), version: &'a Version) -> Self {
         let content = Content { source: Some((condition, version)), kind: OnceCell::new() };
-        Self { hash: version.hash_condition(condition), content: content.into() }
+        Self { hash, content: content.into() }
     }
 
     fn from_kind(hash: u64, kind: FormulaKind<'a>) -> Self {
@@ -62,22 +66,35 @@ impl<'a> Formula<'a> {
     }
 
     /// Visits formulas whose disjunction is `condition`, so that an edit of one operand of `or` changes only one of them.
-    pub(super) fn visit_alternatives(condition: &'a Condition, version: &'a Version, visit: &mut dyn FnMut(Self)) {
+    pub(super) fn visit_alternatives(
+        (condition, hash): (&'a Condition, u64),
+        version: &'a Version,
+        visit: &mut dyn FnMut(Self),
+    ) {
         match condition {
-            Condition::Any(operands) => {
-                operands.iter().for_each(|operand| Self::visit_alternatives(operand, version, visit))
-            }
+            Condition::Any(operands) => operands
+                .iter()
+                .zip(version.hash_conditions(operands.iter()))
+                .for_each(|operand| Self::visit_alternatives(operand, version, visit)),
             Condition::All(operands) if count_alternatives(condition) > 1 => {
                 let index = operands.iter().position_max_by_key(|operand| count_alternatives(operand)).unwrap_or(0);
                 let others = operands[..index].iter().chain(&operands[index + 1..]);
                 let others =
                     Self::from_operands(others.map(|other| Self::from_condition(other, version)).collect(), true);
-                Self::visit_alternatives(&operands[index], version, &mut |alternative| {
+                let operand = (&operands[index], version.hash_condition(&operands[index]));
+                Self::visit_alternatives(operand, version, &mut |alternative| {
                     visit(Self::from_operands(vec![others.clone(), alternative], true));
                 });
             }
-            _ => visit(Self::from_condition(condition, version)),
+            _ => visit(Self::from_hashed_condition((condition, hash), version)),
         }
+    }
+
+    /// Returns the variable and the value, if it tests for one value.
+    pub(super) fn get_equality(&self) -> Option<(Variable, Value)> {
+        let FormulaKind::In(variable, values) = self.load_kind() else { return None };
+        let &[(first, last)] = values.ranges() else { return None };
+        (first == last).then_some((*variable, first))
     }
 
     pub(super) fn load_kind(&self) -> &FormulaKind<'a> {

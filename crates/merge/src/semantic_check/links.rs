@@ -2,12 +2,41 @@
 
 use super::assumptions::Assumptions;
 use super::solver::{Budget, BudgetExceeded};
-use super::version::{Variable, Version, compute_symbol_key};
+use super::version::{Variable, Version, compute_hash, compute_symbol_key};
 use foldhash::HashMap;
 use itertools::Itertools;
 use metaroute_network::{ArcId, Bindings, Network};
-use metaroute_policy::{ABSENT, Operand, Value};
+use metaroute_policy::{ABSENT, Operand, Program, Value};
 use std::cell::OnceCell;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
+
+/// What the last checks have read of their network.
+static LAST_NETWORK: Mutex<Option<BoundNetwork>> = Mutex::new(None);
+
+struct BoundNetwork {
+    network: Network,
+    program: Arc<Program>,
+    bindings: Bindings,
+    /// By [`Links::identify_column`].
+    columns: HashMap<u64, Arc<OnceLock<Column>>>,
+}
+
+/// Forgets another network than `network`.
+fn lock_last_network(network: &Network) -> MutexGuard<'static, Option<BoundNetwork>> {
+    let mut last = LAST_NETWORK.lock().unwrap_or_else(PoisonError::into_inner);
+    last.take_if(|last| !last.network.shares_state_with(network));
+    last
+}
+
+fn bind_program(network: &Network, program: &Arc<Program>) -> Option<Bindings> {
+    let last = lock_last_network(network).as_ref().map(|last| (last.program.clone(), last.bindings.clone()));
+    let bindings = network.rebind(program, last.as_ref().map(|(program, bindings)| (&**program, bindings))).ok()?;
+    let mut last = lock_last_network(network);
+    let columns = last.take().map(|last| last.columns).unwrap_or_default();
+    *last =
+        Some(BoundNetwork { network: network.clone(), program: program.clone(), bindings: bindings.clone(), columns });
+    Some(bindings)
+}
 
 /// Reads the network only on first use, which most checks never reach.
 pub(super) struct Links<'a> {
@@ -16,7 +45,7 @@ pub(super) struct Links<'a> {
     /// Has the declared values of each attribute.
     declarations: Assumptions<'a>,
     bindings: OnceCell<Option<Bindings>>,
-    columns: HashMap<Variable, (Operand, OnceCell<Column>)>,
+    columns: HashMap<Variable, (Operand, OnceCell<Arc<OnceLock<Column>>>)>,
 }
 
 struct Column {
@@ -41,10 +70,11 @@ impl<'a> Links<'a> {
         let is_restricted = |variable| !self.declarations.domains[variable].is_subset(&assumptions.domains[variable]);
         let restricted = self.columns.iter().filter(|(variable, _)| is_restricted(variable)).collect_vec();
         let Some(network) = self.network.filter(|_| restricted.len() > 1) else { return Ok(true) };
-        let Some(bindings) = self.bindings.get_or_init(|| network.bind(&self.version.program).ok()) else {
+        let Some(bindings) = self.bindings.get_or_init(|| bind_program(network, &self.version.program)) else {
             return Ok(true);
         };
         let tests = restricted.into_iter().filter_map(|(variable, (operand, column))| {
+            let column = column.get_or_init(|| self.find_shared_column(network, *operand).unwrap_or_default());
             let column = column.get_or_init(|| self.read_column(network, bindings, *operand));
             let domain = &assumptions.domains[variable];
             let arcs = Vec::from_iter(domain.ranges().iter().map(|&(first, last)| {
@@ -61,6 +91,22 @@ impl<'a> Links<'a> {
         });
         budget.count_visits(index.unwrap_or(*arc_count))?;
         Ok(index.is_some())
+    }
+
+    fn find_shared_column(&self, network: &Network, operand: Operand) -> Option<Arc<OnceLock<Column>>> {
+        let key = self.identify_column(operand)?;
+        Some(lock_last_network(network).as_mut()?.columns.entry(key).or_default().clone())
+    }
+
+    /// Returns `None` unless the values of `operand` depend only on the network and on the result.
+    fn identify_column(&self, operand: Operand) -> Option<u64> {
+        let program = &self.version.program;
+        let attribute = &program.attributes[operand.get_attribute()?];
+        let is_plain = program.find_overlay().is_none() && program.symbols.iter().all(|symbol| symbol.is_ascii());
+        let declaration =
+            (&attribute.source, std::mem::discriminant(&attribute.domain), attribute.domain.is_community());
+        (is_plain && attribute.get_column().is_some())
+            .then(|| compute_hash((self.version.get_variable(operand), declaration)))
     }
 
     fn read_column(&self, network: &Network, bindings: &Bindings, operand: Operand) -> Column {

@@ -4,6 +4,7 @@
 //! versions. But outside the prefixes that a side has edited, its lists equal those of the base. So if the sides have edited
 //! different prefixes, each input is one of a merge in which only one side has edited the lists.
 
+use super::prefixes::load_difference;
 use super::version::Version;
 use crate::conflict::{BASE, DEPLOYED, LOCAL, MERGED};
 use crate::source_merge::Blocks;
@@ -29,7 +30,7 @@ fn list_pairs(side: usize) -> [(usize, usize); 2] {
 
 fn list_edited_prefixes(lists: &ListVersions, side: usize) -> Vec<IpNet> {
     let pairs = list_pairs(side).into_iter().map(|(new, old)| (lists[new], lists[old])).dedup();
-    let differences = pairs.map(|(new, old)| old.find_difference(new)).collect_vec();
+    let differences = pairs.map(|(new, old)| load_difference(old, new)).collect_vec();
     differences.iter().flat_map(PrefixList::ranges).map(|range| range.prefix).collect()
 }
 
@@ -41,7 +42,12 @@ impl<'a> ListEdits<'a> {
         });
         let find_versions = |slot| slots.iter().map_while(|lists| lists.get(slot).copied()).collect_array();
         let is_comparable = |lists: &ListVersions| lists.iter().map(|list| list.is_vrp_table()).all_equal();
-        let lists = slots[BASE].keys().filter_map(find_versions).filter(is_comparable).collect_vec();
+        let lists = slots[BASE]
+            .keys()
+            .filter_map(find_versions)
+            .filter(|lists: &ListVersions| !lists.iter().all_equal())
+            .filter(is_comparable)
+            .collect_vec();
         let edits = [LOCAL, DEPLOYED]
             .map(|side| lists.iter().filter(|lists| lists[side] != lists[BASE]).copied().collect_vec());
         edits.iter().all(|lists| !lists.is_empty()).then_some(Self { versions, edits })
@@ -72,7 +78,7 @@ fn replace_lists(version: &Version, lists: &HashMap<Option<ListKey>, &PrefixList
     let program = Arc::new(Program { prefix_lists, ..Program::clone(&version.program) });
     let mut policy = Policy::clone(&version.policy);
     policy.program = program;
-    Version::new(policy, Vec::new())
+    Version::new(policy)
 }
 
 #[cfg(test)]
@@ -94,7 +100,7 @@ mod tests {
              extend if prefix in c then prohibit else {} else add 3 }}",
             rules.join(" else ")
         );
-        Version::new(compile(&Sources::from_text("a.mr", text)).unwrap(), Vec::new())
+        Version::new(compile(&Sources::from_text("a.mr", text)).unwrap())
     }
 
     fn is_correct(versions: [&Version; 4]) -> bool {

@@ -13,8 +13,10 @@ mod formula;
 mod intervals;
 mod links;
 mod list_edits;
+mod overrides;
 mod prefixes;
 mod report;
+mod search;
 mod solver;
 mod step;
 mod version;
@@ -23,7 +25,7 @@ use crate::conflict::{MERGED, merge_value};
 use crate::source_merge::apply_common_refreshes;
 use crate::{MergeVersions, has_changed_files};
 use assumptions::Assumptions;
-use comparison::{Comparison, Progress};
+use comparison::Comparison;
 use intervals::Intervals;
 use itertools::Itertools;
 use links::Links;
@@ -31,18 +33,37 @@ use list_edits::ListEdits;
 use metaroute_network::Network;
 use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
 use metaroute_policy::{
-    Action, Component, DISCARD_TEST, DependencyKind, Diagnostics, Policy, Sources, compile, compile_uncached,
+    Action, Component, DISCARD_TEST, DependencyKind, Diagnostics, Policy, Sources, compile, compile_uncached, memo,
 };
+use overrides::ComponentActions;
 use quick_cache::sync::Cache;
 pub use report::SemanticConflict;
 use report::Violation;
+use search::{Goal, Search, Subject};
 use solver::{Budget, BudgetExceeded, Solver};
 use std::sync::{Arc, LazyLock};
 use step::Converter;
 use version::{Projection, Version};
 
-/// The bases and deployed versions of recent checks, which the edits of a burst share.
-static RECENT_POLICIES: LazyLock<Cache<Fingerprint, Arc<Version>>> = LazyLock::new(|| Cache::new(4));
+/// The number of committed versions that stay compiled. Each edit of a burst may have another base.
+const RECENT_VERSION_COUNT: usize = 24;
+
+/// The bases and deployed versions of recent checks.
+static RECENT_POLICIES: LazyLock<Cache<Fingerprint, Arc<Version>>> = LazyLock::new(|| Cache::new(RECENT_VERSION_COUNT));
+
+fn load_version(
+    sources: &Sources,
+    compile: fn(&Sources) -> Result<Policy, Diagnostics>,
+) -> Result<Arc<Version>, CheckError> {
+    let key = compute_fingerprint(&(memo::get_generation(), &sources.root, &sources.files));
+    let load = || compile(sources).map(|policy| Version::new(policy).into());
+    RECENT_POLICIES.get_or_insert_with(&key, load).map_err(|errors| CheckError::InvalidVersion(errors.into()))
+}
+
+/// Does the work of [`MergeChecker::compile`] for a committed version, which will be the base of later edits.
+pub fn prepare_merge_checks(committed: &Sources) {
+    drop(load_version(committed, compile));
+}
 
 /// Why a merge is not known to be right.
 #[derive(Debug)]
@@ -79,15 +100,10 @@ impl MergeChecker {
         if !versions.has_two_edits() {
             return Ok(None);
         }
-        let load_shared = |sources: &Sources, compile: fn(&Sources) -> Result<Policy, Diagnostics>| {
-            let key = compute_fingerprint(&(&sources.root, &sources.files));
-            let load = || compile(sources).map(|policy| Version::new(policy, Vec::new()).into());
-            RECENT_POLICIES.get_or_insert_with(&key, load).map_err(|errors| CheckError::InvalidVersion(errors.into()))
-        };
         let (deployed, base) =
-            (load_shared(versions.deployed, compile)?, load_shared(versions.base, compile_uncached)?);
+            (load_version(versions.deployed, compile)?, load_version(versions.base, compile_uncached)?);
         let local = compile_uncached(versions.local).map_err(|errors| CheckError::InvalidLocal(errors.into()))?;
-        let local = Version::new(local, vec![base.clone(), deployed.clone()]).into();
+        let local = Version::new(local).into();
         Ok(Some(Self(MergeVersions { base, local, deployed })))
     }
 
@@ -109,7 +125,7 @@ impl MergeChecker {
         scope: Scope,
     ) -> Result<(), Box<SemanticConflict>> {
         let MergeVersions { base, local, deployed } = &self.0;
-        let versions = [&**base, local, deployed, &Version::new(merged.clone(), vec![deployed.clone(), local.clone()])];
+        let versions = [&**base, local, deployed, &Version::new(merged.clone())];
         let violation = search_inputs(versions, network, scope).unwrap_or(Some(Violation::TooComplex));
         let Some(violation) = violation else { return Ok(()) };
         // Only a conflict pays for the second base.
@@ -118,7 +134,7 @@ impl MergeChecker {
         let refreshed =
             apply_common_refreshes(MergeVersions { base: base_files, local: local_files, deployed: deployed_files });
         let is_correct = refreshed.and_then(|sources| compile_uncached(&sources).ok()).is_some_and(|policy| {
-            let versions = [&Version::new(policy, vec![self.0.base.clone()]), local, deployed, merged];
+            let versions = [&Version::new(policy), local, deployed, merged];
             matches!(search_inputs(versions, network, scope), Ok(None))
         });
         if is_correct { Ok(()) } else { Err(violation.to_conflict(versions).into()) }
@@ -143,12 +159,13 @@ fn search_inputs<'a>(
 ) -> Result<Option<Violation<'a>>, BudgetExceeded> {
     let is_correct =
         |versions: [&Version; 4]| matches!(find_violation(versions, network, scope, Budget::default()), Ok(None));
-    let list_edits = (scope == Scope::AllInputs).then(|| ListEdits::find(versions)).flatten();
-    let shortcut = list_edits.ok_or(BudgetExceeded).and_then(|edits| {
-        let result = find_violation(versions, network, scope, Budget::SHORT);
-        result.or_else(|error| if edits.check_separately(is_correct) { Ok(None) } else { Err(error) })
-    });
-    shortcut.or_else(|_| find_violation(versions, network, scope, Budget::default()))
+    find_violation(versions, network, scope, Budget::SHORT).or_else(|BudgetExceeded| {
+        let list_edits = (scope == Scope::AllInputs).then(|| ListEdits::find(versions)).flatten();
+        match list_edits.is_some_and(|edits| edits.check_separately(is_correct)) {
+            true => Ok(None),
+            false => find_violation(versions, network, scope, Budget::default()),
+        }
+    })
 }
 
 fn find_violation<'a>(
@@ -233,40 +250,16 @@ fn find_violation<'a>(
             .chain(discards)
             .chain(operations)
         {
-            let mut pending = vec![(declarations.clone(), comparison)];
-            while let Some((assumptions, mut comparison)) = pending.pop() {
-                match comparison.simplify(&assumptions, &mut solver.budget)? {
-                    Progress::Correct => {}
-                    Progress::Incorrect if scope == Scope::LocalEdit && comparison.has_deployed_edit() => {}
-                    Progress::Incorrect => {
-                        if let Some(input) = solver.find_input(assumptions, is_extension)? {
-                            return Ok(Some(Violation::Route {
-                                component,
-                                input: input.into(),
-                                steps: comparison.steps,
-                            }));
-                        }
-                    }
-                    Progress::Undecided => {
-                        // Most searches end sooner than the network could be read.
-                        if is_extension
-                            && solver.budget.is_long_search()
-                            && !solver.links.has_link(&assumptions, &mut solver.budget)?
-                        {
-                            continue;
-                        }
-                        solver.budget.count_visits(assumptions.count_entries())?;
-                        if let Some(independent) = comparison.split_independent_steps(&mut solver.budget)? {
-                            pending.extend([(assumptions.clone(), comparison), (assumptions, independent)]);
-                            continue;
-                        }
-                        let condition = comparison.select_condition(&assumptions);
-                        let subsets = [false, true]
-                            .into_iter()
-                            .filter_map(|value| assumptions.clone().with_value(&condition, value));
-                        pending.extend(subsets.map(|subset| (subset, comparison.clone())));
-                    }
-                }
+            let components = component.and_then(|name| find_components(name).into_iter().flatten().collect_array());
+            let actions = components.map(|components: [&Component; 4]| ComponentActions {
+                versions,
+                actions: components.map(get_action),
+                has_symbols: components[MERGED].kind.has_symbols(),
+            });
+            let subject = Subject { comparison, declarations: declarations.clone(), is_extension, component: actions };
+            let mut search = Search::new(&mut solver, &subject, Goal::Violation(scope));
+            if let Some((input, steps)) = search.find_counterexample(subject.comparison.clone())? {
+                return Ok(Some(Violation::Route { component, input: input.into(), steps }));
             }
         }
     }

@@ -6,6 +6,7 @@ use super::version::compute_hash;
 use foldhash::HashMap;
 use ipnet::IpNet;
 use itertools::Itertools;
+use metaroute_policy::memo::{Memoized, get_or_compute};
 use metaroute_policy::{PrefixList, PrefixRange};
 
 /// Searching this many ranges is faster than computing the difference of two lists.
@@ -18,7 +19,22 @@ type Literal<'a> = (PrefixTest<'a>, bool);
 #[derive(Default)]
 pub(super) struct PrefixSolver {
     results: HashMap<u64, Option<IpNet>>,
-    differences: HashMap<[PrefixList; 2], PrefixList>,
+    /// `None` if the difference was too long to be of use.
+    differences: HashMap<[PrefixList; 2], Option<PrefixList>>,
+}
+
+struct ListDifference(PrefixList);
+
+impl Memoized for ListDifference {
+    fn count_bytes(&self) -> usize {
+        size_of_val(self.0.ranges())
+    }
+}
+
+/// Returns [`PrefixList::find_difference`] for two versions of a list, which the checks of a burst share.
+pub(super) fn load_difference(left: &PrefixList, right: &PrefixList) -> PrefixList {
+    let key = [left.key().min(right.key()), left.key().max(right.key())];
+    get_or_compute(&key, || ListDifference(left.find_difference(right))).0.clone()
 }
 
 impl PrefixSolver {
@@ -50,14 +66,20 @@ impl PrefixSolver {
                 vec![cover_family(IpNet::V4(Default::default())), cover_family(IpNet::V6(Default::default()))],
             );
         };
-        for (included, excluded) in list_tests(true).cartesian_product(list_tests(false)) {
-            let [length, other_length] = [included, excluded].map(|test| test.list.ranges().len());
-            if included.origin == excluded.origin
-                && shortest.ranges().len() > length.abs_diff(other_length).max(SHORT_LIST_LENGTH)
-            {
-                let difference = (self.differences.entry([included.list.clone(), excluded.list.clone()]))
-                    .or_insert_with(|| included.list.find_difference(excluded.list));
-                shortest = std::cmp::min_by_key(shortest, difference.clone(), |list| list.ranges().len());
+        let is_one_list = |(included, excluded): &(PrefixTest, PrefixTest)| {
+            included.list.slot().is_some() && included.list.slot() == excluded.list.slot()
+        };
+        for pair in list_tests(true).cartesian_product(list_tests(false)).sorted_by_key(|pair| !is_one_list(pair)) {
+            let ([included, excluded], max_length) = ([pair.0.list, pair.1.list], shortest.ranges().len());
+            let min_length = included.ranges().len().abs_diff(excluded.ranges().len());
+            if pair.0.origin == pair.1.origin && max_length > min_length.max(SHORT_LIST_LENGTH) {
+                let difference = self.differences.entry([included.clone(), excluded.clone()]).or_insert_with(|| {
+                    match is_one_list(&pair) {
+                        true => Some(load_difference(included, excluded)),
+                        false => included.find_short_difference(excluded, max_length),
+                    }
+                });
+                shortest = difference.clone().filter(|list| list.ranges().len() < max_length).unwrap_or(shortest);
             }
         }
         shortest

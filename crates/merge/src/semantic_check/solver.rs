@@ -26,7 +26,7 @@ impl Default for Budget {
 
 impl Budget {
     /// Ends a search once it is long.
-    pub(super) const SHORT: Self = Self { visit_count: 0, max_visit_count: 2 * LONG_SEARCH_VISIT_COUNT };
+    pub(super) const SHORT: Self = Self { visit_count: 0, max_visit_count: 8 * LONG_SEARCH_VISIT_COUNT };
 
     pub(super) fn is_long_search(&self) -> bool {
         self.visit_count > LONG_SEARCH_VISIT_COUNT

@@ -1,11 +1,14 @@
 //! Actions in a form that all versions share. The branches of an action are converted only where the versions differ.
 
+use super::comparison::MAX_EXACT_RULE_COUNT;
 use super::formula::Formula;
 use super::intervals::Intervals;
 use super::version::{KEEP, PROHIBIT, Projection, Version, compute_hash};
 use foldhash::HashSet;
 use itertools::Itertools;
-use metaroute_policy::{Action, Comparison, Component, ComponentKind, Condition, Operand, Operation, Program, Span};
+use metaroute_policy::{
+    Action, Comparison, Component, ComponentKind, Condition, Operand, Operation, Program, Span, Value,
+};
 use std::rc::Rc;
 
 /// Stands for every assignment in a set of effects, because one replaces the result of another.
@@ -70,7 +73,27 @@ pub(super) struct Rule<'a> {
     pub(super) action: Step<'a>,
 }
 
-impl Rule<'_> {
+impl<'a> Rule<'a> {
+    /// One rule with an uninterpreted condition, for those that have `hash` and `actions`.
+    pub(super) fn from_joined<'s>(
+        hash: u64,
+        actions: impl Iterator<Item = &'s Step<'a>>,
+        projection: Projection,
+    ) -> Self
+    where
+        'a: 's,
+    {
+        let mut actions = actions.peekable();
+        let first = actions.peek().copied().filter(|first| actions.all(|action| action.hash == first.hash));
+        let action = first.cloned().unwrap_or_else(|| match projection {
+            Projection::Operations => Step::from_effect(hash),
+            Projection::Prohibitions => {
+                Step::from_rule(Self { condition: Formula::from_hash(!hash), action: Step::from_effect(PROHIBIT) })
+            }
+        });
+        Self { condition: Formula::from_hash(hash), action }
+    }
+
     pub(super) fn compute_hash(&self) -> u64 {
         compute_hash((self.condition.hash, self.action.hash))
     }
@@ -122,40 +145,62 @@ impl<'a> Step<'a> {
     pub(super) fn push_to(self, steps: &mut Vec<Self>) {
         match self.kind {
             _ if self.hash == KEEP => {}
-            StepKind::Unconverted(Action::Steps(children), converter) => {
-                children.iter().for_each(|child| converter.convert_action(child).push_to(steps));
+            StepKind::Unconverted(action @ Action::Steps(_), converter) => {
+                converter.convert_children(action).for_each(|child| child.push_to(steps));
             }
             _ => steps.push(self),
         }
     }
 
-    /// Converts the rules of an `if` or a `match`, and those of its default.
-    pub(super) fn convert_rules(mut self) -> Self {
+    /// Hashes each row of a long `match` that [`Self::convert_rules`] would convert.
+    pub(super) fn hash_long_rows(&self) -> Vec<u64> {
+        let (&StepKind::Unconverted(first, converter), mut hashes) = (&self.kind, Vec::new()) else {
+            return Vec::new();
+        };
+        let get_default = |action: &&'a Action| match action {
+            Action::If { otherwise, .. } => Some(&**otherwise),
+            Action::Match { default, .. } => default.as_deref(),
+            _ => None,
+        };
+        for action in std::iter::successors(Some(first), get_default) {
+            if matches!(action, Action::Match { arms, .. } if arms.len() > MAX_EXACT_RULE_COUNT) {
+                hashes.extend(converter.convert_rows(action).map(|row| row.hash));
+            }
+        }
+        hashes
+    }
+
+    /// Converts the rules of an `if` or a `match`, and those of its default. It joins the rows whose hash `is_common`.
+    pub(super) fn convert_rules(mut self, is_common: impl Fn(u64) -> bool) -> Self {
         let mut rules = Vec::new();
         while let StepKind::Unconverted(action, converter) = self.kind {
             let version = converter.version;
             self = match action {
                 Action::If { branches, otherwise } => {
-                    for (condition, action) in branches.iter() {
-                        converter.push_rules(condition, converter.convert_action(action), &mut rules);
-                    }
+                    let conditions = branches.iter().map(|branch| &branch.0);
+                    converter.push_rules(conditions, converter.convert_children(action), &mut rules);
                     converter.convert_action(otherwise)
                 }
-                Action::Match { operand, arms, default } => {
+                Action::Match { operand, default, .. } => {
                     let otherwise = default.as_deref().map(|default| converter.convert_action(default));
                     let otherwise = otherwise.unwrap_or(Self::from_effect(KEEP));
-                    let (variable, is_symbol) = (version.get_variable(*operand), version.has_symbols(*operand));
-                    let arms = (arms.iter())
-                        .map(|(value, action)| {
-                            (version.convert_value(*value, is_symbol), converter.convert_action(action))
-                        })
-                        .filter(|(_, action)| {
-                            action.hash != otherwise.hash && !converter.projection.omits_branch(action.hash)
-                        });
-                    rules.extend(arms.sorted_unstable_by_key(|arm| arm.0).map(|(value, action)| Rule {
-                        condition: Formula::from_values(variable, Intervals::from_values([value])),
+                    let rows = converter
+                        .convert_rows(action)
+                        .filter(|row| !converter.projection.omits_branch(row.action.hash));
+                    let (common, mut own): (Vec<_>, Vec<_>) = rows.partition(|row| is_common(row.hash));
+                    own.retain(|row| row.action.hash != otherwise.hash);
+                    own.sort_unstable_by_key(|row| row.value);
+                    rules.extend(own.into_iter().map(|Row { value, action, .. }| Rule {
+                        condition: Formula::from_values(
+                            version.get_variable(*operand),
+                            Intervals::from_values([value]),
+                        ),
                         action,
                     }));
+                    if !common.is_empty() {
+                        let hash = common.iter().map(|row| row.hash).fold(0, u64::wrapping_add);
+                        rules.push(Rule::from_joined(hash, common.iter().map(|row| &row.action), converter.projection));
+                    }
                     otherwise
                 }
                 _ => break,
@@ -173,7 +218,7 @@ impl<'a> Step<'a> {
                 chain.rules.iter().map(|rule| &rule.action).chain([&chain.otherwise]).map(visit).sum()
             }
             StepKind::Unconverted(action, converter) => {
-                action.list_children().map(|child| visit(&converter.convert_action(child))).sum()
+                converter.convert_children(action).map(|child| visit(&child)).sum()
             }
             StepKind::Effect { is_assignment, .. } => {
                 effects.insert(if *is_assignment { ASSIGNMENT } else { self.hash });
@@ -181,6 +226,12 @@ impl<'a> Step<'a> {
             }
         }
     }
+}
+
+struct Row<'a> {
+    value: Value,
+    action: Step<'a>,
+    hash: u64,
 }
 
 /// Converts the actions of one component.
@@ -193,7 +244,29 @@ pub(super) struct Converter<'a> {
 
 impl<'a> Converter<'a> {
     pub(super) fn convert_action(self, action: &'a Action) -> Step<'a> {
-        let hash = self.version.hash_action(action, self.has_symbols)[self.projection as usize];
+        self.convert_hashed_action(action, self.version.hash_action(action, self.has_symbols))
+    }
+
+    fn convert_children(self, action: &'a Action) -> impl Iterator<Item = Step<'a>> {
+        let hashes = self.version.load_child_hashes(action, self.has_symbols);
+        action.list_children().enumerate().map(move |(index, child)| match hashes.get_result(index) {
+            Some(&hashes) => self.convert_hashed_action(child, hashes),
+            None => self.convert_action(child),
+        })
+    }
+
+    /// `action` is a `match`.
+    fn convert_rows(self, action: &'a Action) -> impl Iterator<Item = Row<'a>> {
+        let Action::Match { operand, arms, .. } = action else { unreachable!("only a `match` has rows") };
+        let (variable, is_symbol) = (self.version.get_variable(*operand), self.version.has_symbols(*operand));
+        arms.iter().zip(self.convert_children(action)).map(move |((value, _), action)| {
+            let value = self.version.convert_value(*value, is_symbol);
+            Row { hash: compute_hash((variable, value, action.hash)), value, action }
+        })
+    }
+
+    fn convert_hashed_action(self, action: &'a Action, hashes: [u64; 2]) -> Step<'a> {
+        let hash = hashes[self.projection as usize];
         let kind = match action {
             _ if hash == KEEP => return Step::from_effect(KEEP),
             Action::Apply(operation, span) => StepKind::Effect {
@@ -208,19 +281,26 @@ impl<'a> Converter<'a> {
 
     pub(super) fn convert_denials(self, denials: &'a [metaroute_policy::Denial]) -> Step<'a> {
         let mut rules = Vec::new();
-        for denial in denials {
+        let steps = denials.iter().map(|denial| {
             let kind = StepKind::Effect {
                 is_assignment: false,
                 span: Some(denial.span),
                 inputs: collect_inputs(&denial.condition, &self.version.program),
             };
-            self.push_rules(&denial.condition, Step { hash: PROHIBIT, kind }, &mut rules);
-        }
+            Step { hash: PROHIBIT, kind }
+        });
+        self.push_rules(denials.iter().map(|denial| &denial.condition), steps, &mut rules);
         Step::from_rules(rules, Step::from_effect(KEEP), false)
     }
 
-    fn push_rules(self, condition: &'a Condition, action: Step<'a>, rules: &mut Vec<Rule<'a>>) {
-        if !self.projection.omits_branch(action.hash) {
+    fn push_rules(
+        self,
+        conditions: impl DoubleEndedIterator<Item = &'a Condition> + ExactSizeIterator + Clone,
+        actions: impl Iterator<Item = Step<'a>>,
+        rules: &mut Vec<Rule<'a>>,
+    ) {
+        let conditions = conditions.clone().zip(self.version.hash_conditions(conditions));
+        for (condition, action) in conditions.zip(actions).filter(|rule| !self.projection.omits_branch(rule.1.hash)) {
             Formula::visit_alternatives(condition, self.version, &mut |condition| {
                 rules.push(Rule { condition, action: action.clone() });
             });

@@ -4,8 +4,8 @@ use super::intervals::Intervals;
 use foldhash::HashMap;
 use foldhash::quality::RandomState;
 use metaroute_policy::{
-    ABSENT, Action, Component, ComponentId, ComponentKind, Condition, Domain, Operand, Operation, Policy, Program,
-    Scope, Source, Value, poll_cancellation,
+    ABSENT, Action, Component, ComponentId, ComponentKind, Condition, Domain, Node, NodeCache, NodeResults, Operand,
+    Operation, Policy, Program, Scope, Source, Value, poll_cancellation,
 };
 use std::hash::{BuildHasher, Hash};
 use std::sync::{Arc, LazyLock};
@@ -18,7 +18,7 @@ pub(super) const KEEP: u64 = 0;
 pub(super) const PROHIBIT: u64 = 1;
 
 /// The hash of an action with more nodes is stored. Those of smaller ones are computed again.
-const MAX_RECOMPUTED_NODE_COUNT: usize = 2;
+const MAX_RECOMPUTED_NODE_COUNT: usize = 16;
 
 #[inline]
 pub(super) fn compute_hash(value: impl Hash) -> u64 {
@@ -58,23 +58,15 @@ pub(super) struct Version {
     attribute_variables: Vec<[Variable; 2]>,
     route_variables: Vec<Variable>,
     action_hashes: ActionHashes,
-    /// Versions that may have nodes of this one. The compiler shares a node only if it means the same in both.
-    related: Vec<Arc<Self>>,
+    node_cache: NodeCache,
+    /// The hash of the variables, on which those of all nodes depend.
+    context: u64,
 }
 
-/// By the addresses of the action's children, which its clones share, and whether its values are symbols.
+/// By the identity of the action, and whether its values are symbols. It lacks those that are in `node_cache`.
 type ActionHashes = HashMap<([usize; 2], bool), [u64; 2]>;
 
-fn get_child_addresses(action: &Action) -> Option<[usize; 2]> {
-    match action {
-        Action::If { branches, otherwise } => Some([branches.as_ptr().addr(), Arc::as_ptr(otherwise).addr()]),
-        Action::Match { arms, default, .. } => {
-            Some([arms.as_ptr().addr(), default.as_ref().map_or(0, |default| Arc::as_ptr(default).addr())])
-        }
-        Action::Steps(steps) => Some([steps.as_ptr().addr(), 0]),
-        Action::Apply(..) => None,
-    }
-}
+struct ConditionHash(u64);
 
 /// The state of the one pass over a program.
 #[derive(Default)]
@@ -84,10 +76,10 @@ struct HashPass {
 }
 
 impl Version {
-    pub(super) fn new(policy: Policy, related: Vec<Arc<Self>>) -> Self {
+    pub(super) fn new(policy: Policy) -> Self {
         let program = policy.program.clone();
         let attributes = program.attributes.iter();
-        let version = Self {
+        let mut version = Self {
             policy,
             symbol_keys: program.symbols.iter().map(|symbol| compute_symbol_key(symbol)).collect(),
             attribute_variables: attributes
@@ -96,8 +88,10 @@ impl Version {
             route_variables: program.components.iter().map(|component| compute_hash(&component.name)).collect(),
             action_hashes: ActionHashes::default(),
             program,
-            related,
+            node_cache: NodeCache::default(),
+            context: 0,
         };
+        version.context = compute_hash((&version.attribute_variables, &version.route_variables));
         let mut pass = HashPass { action_hashes: Some(ActionHashes::default()), node_count: 0 };
         for component in &version.program.components {
             for action in [&component.originate, &component.extend] {
@@ -167,12 +161,39 @@ impl Version {
         }
     }
 
+    fn load_hashes<'n, N: Node, R: Send + Sync + 'static>(
+        &self,
+        nodes: impl Iterator<Item = &'n N>,
+        has_symbols: bool,
+        compute: impl FnMut(&N) -> R,
+    ) -> NodeResults<R> {
+        let identify_list = |list: usize| self.program.prefix_lists[list].key();
+        self.node_cache.load_results(nodes, ((self.context, has_symbols), identify_list), compute)
+    }
+
+    /// Yields the [`Self::hash_condition`] of each of `conditions`.
+    pub(super) fn hash_conditions<'c>(
+        &self,
+        conditions: impl DoubleEndedIterator<Item = &'c Condition> + ExactSizeIterator + Clone,
+    ) -> impl DoubleEndedIterator<Item = u64> + ExactSizeIterator {
+        let hashes =
+            self.load_hashes(conditions.clone(), false, |condition| ConditionHash(self.hash_condition(condition)));
+        conditions.enumerate().map(move |(index, condition)| {
+            hashes.get_result(index).map_or_else(|| self.hash_condition(condition), |hash| hash.0)
+        })
+    }
+
+    /// Has the [`Self::hash_action`] of the children of `action`, if there are many.
+    pub(super) fn load_child_hashes(&self, action: &Action, has_symbols: bool) -> NodeResults<[u64; 2]> {
+        self.load_hashes(action.list_children(), has_symbols, |child| self.hash_action(child, has_symbols))
+    }
+
     pub(super) fn hash_condition(&self, condition: &Condition) -> u64 {
         let content = match *condition {
             Condition::Constant(value) => value.into(),
             Condition::Not(ref operand) => self.hash_condition(operand),
             Condition::All(ref operands) | Condition::Any(ref operands) => {
-                operands.iter().map(|operand| self.hash_condition(operand)).fold(0, u64::wrapping_add)
+                self.hash_conditions(operands.iter()).fold(0, u64::wrapping_add)
             }
             Condition::Compare(left, comparison, right) => {
                 let is_symbol = self.has_symbols(left) || self.has_symbols(right);
@@ -209,47 +230,50 @@ impl Version {
     }
 
     fn hash_subtree(&self, action: &Action, has_symbols: bool, pass: &mut HashPass) -> [u64; 2] {
-        let (key, first_node_count) =
-            (get_child_addresses(action).map(|addresses| (addresses, has_symbols)), pass.node_count);
-        let find_stored = |key| {
-            let related = self.related.iter().map(|version| &version.action_hashes);
-            related.chain([&self.action_hashes]).chain(&pass.action_hashes).find_map(|table| table.get(&key)).copied()
-        };
-        if let Some(hashes) = key.and_then(find_stored) {
-            pass.node_count += MAX_RECOMPUTED_NODE_COUNT;
-            return hashes;
-        }
-        pass.node_count += 1;
-        let mut hash_child = |child: &Action| self.hash_subtree(child, has_symbols, pass);
-        let hashes = match action {
+        let identity = match action {
             Action::Apply(Operation::Keep, _) => return [KEEP; 2],
             Action::Apply(Operation::Prohibit, _) => return [PROHIBIT; 2],
             Action::Apply(operation, _) => return [KEEP, self.hash_operation(operation, has_symbols)],
-            Action::Steps(steps) => steps.iter().map(hash_child).fold([KEEP; 2], |totals, step| {
+            _ => action.get_identity().unwrap_or_default(),
+        };
+        let (key, first_node_count) = ((identity, has_symbols), pass.node_count);
+        if let Some(&hashes) = pass.action_hashes.as_ref().unwrap_or(&self.action_hashes).get(&key) {
+            pass.node_count += MAX_RECOMPUTED_NODE_COUNT;
+            return hashes;
+        }
+        let cached = self.load_child_hashes(action, has_symbols);
+        let mut hash_child = |(index, child): (usize, &Action)| {
+            pass.node_count += 1;
+            cached.get_result(index).copied().unwrap_or_else(|| self.hash_subtree(child, has_symbols, pass))
+        };
+        let hashes = match action {
+            Action::Apply(..) => unreachable!("an operation has no children"),
+            Action::Steps(steps) => steps.iter().enumerate().map(hash_child).fold([KEEP; 2], |totals, step| {
                 [0, 1].map(|index| match (totals[index], step[index]) {
                     (KEEP, hash) | (hash, KEEP) => hash,
                     pair => compute_hash(pair),
                 })
             }),
             Action::If { branches, otherwise } => {
-                let default = hash_child(otherwise);
-                let branches =
-                    branches.iter().map(|(condition, child)| (self.hash_condition(condition), hash_child(child)));
+                let default = hash_child((branches.len(), otherwise));
+                let children = branches.iter().map(|branch| &branch.1).enumerate().map(hash_child);
+                let branches = self.hash_conditions(branches.iter().map(|branch| &branch.0)).zip(children);
                 hash_branches(branches, default, |condition, child, rest, _| {
                     if child == rest { rest } else { compute_hash((condition, child, rest)) }
                 })
             }
             Action::Match { operand, arms, default } => {
                 let (variable, is_symbol) = (self.get_variable(*operand), self.has_symbols(*operand));
-                let default = default.as_deref().map_or([KEEP; 2], &mut hash_child);
-                let arms = arms.iter().map(|(value, child)| (self.convert_value(*value, is_symbol), hash_child(child)));
+                let default = default.as_deref().map_or([KEEP; 2], |default| hash_child((arms.len(), default)));
+                let arms = (arms.iter().enumerate())
+                    .map(|(index, (value, child))| (self.convert_value(*value, is_symbol), hash_child((index, child))));
                 // The sum is independent of the order of the arms.
                 hash_branches(arms, default, |value, child, rest, default| {
                     if child == default { rest } else { rest.wrapping_add(compute_hash((variable, value, child))) }
                 })
             }
         };
-        if let Some((stored, key)) = pass.action_hashes.as_mut().zip(key)
+        if let Some(stored) = &mut pass.action_hashes
             && pass.node_count - first_node_count > MAX_RECOMPUTED_NODE_COUNT
         {
             poll_cancellation();
