@@ -143,6 +143,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 endpoint,
                 required_position: watch::Sender::default(),
                 attested_position: attested_position.subscribe(),
+                attester_connections: Default::default(),
                 #[cfg(test)]
                 latency: watch::Sender::default(),
                 #[cfg(test)]

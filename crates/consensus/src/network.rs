@@ -23,7 +23,10 @@ use openraft::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
-use tokio::{sync::watch, task::spawn_blocking};
+use tokio::{
+    sync::{Mutex, watch},
+    task::spawn_blocking,
+};
 
 /// A request's timeout grows with its size, at this rate.
 const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
@@ -60,6 +63,8 @@ pub(crate) enum Request {
     ListAges,
     /// Answered by `()`, once it is durable that the entry at this position is committed.
     AttestEntry(LogPosition),
+    /// Has no response. The later messages on this connection are not for Raft.
+    ReleaseConnection,
 }
 
 #[derive(Clone)]
@@ -70,6 +75,8 @@ pub(crate) struct Network {
     pub(crate) required_position: watch::Sender<LogPosition>,
     /// The newest entry of which this controller is an attester.
     pub(crate) attested_position: watch::Receiver<LogPosition>,
+    /// They are idle.
+    pub(crate) attester_connections: Arc<Mutex<BTreeMap<NodeId, Connection>>>,
     /// Simulates a distant peer.
     #[cfg(test)]
     pub(crate) latency: watch::Sender<Duration>,
@@ -87,6 +94,10 @@ impl Network {
 
     pub(crate) fn is_eligible(&self, request: &VoteRequest<RaftTypes>) -> bool {
         request.last_log_id.map(to_position).unwrap_or_default() >= self.get_required_position()
+    }
+
+    pub(crate) async fn connect(&self, peer: NodeId) -> io::Result<Connection> {
+        self.endpoint.connect(peer, &self.config.get_node(peer).map_err(io::Error::other)?.address).await
     }
 
     pub(crate) fn create_client(&self, peer: NodeId) -> PeerClient {
@@ -122,12 +133,27 @@ impl PeerClient {
         self.exchange_messages(Request::SummarizeLog).await
     }
 
-    pub(crate) async fn attest_position(mut self, sets: AttesterSets) -> io::Result<()> {
-        self.exchange_messages(Request::AttestPosition(sets)).await
+    pub(crate) async fn attest_position(self, sets: AttesterSets) -> io::Result<()> {
+        self.attest(|| Request::AttestPosition(sets.clone())).await
     }
 
-    pub(crate) async fn attest_entry(mut self, position: LogPosition) -> io::Result<()> {
-        self.exchange_messages(Request::AttestEntry(position)).await
+    pub(crate) async fn attest_entry(self, position: LogPosition) -> io::Result<()> {
+        self.attest(|| Request::AttestEntry(position)).await
+    }
+
+    /// Each write of a client waits for this, so it reuses the last connection unless the peer has closed that.
+    async fn attest(mut self, create_request: impl Fn() -> Request) -> io::Result<()> {
+        let connections = self.network.attester_connections.clone();
+        self.connection = connections.lock().await.remove(&self.peer);
+        let is_reused = self.connection.is_some();
+        match self.exchange_messages(create_request()).await {
+            Err(error) if is_reused && error.kind() != io::ErrorKind::TimedOut => {
+                self.exchange_messages(create_request()).await?
+            }
+            result => result?,
+        }
+        connections.lock().await.extend(self.connection.map(|connection| (self.peer, connection)));
+        Ok(())
     }
 
     pub(crate) async fn contains_position(mut self, position: LogPosition) -> io::Result<bool> {
@@ -152,10 +178,10 @@ impl PeerClient {
         if *self.network.unreachable_peer.borrow() == Some(self.peer) {
             return Err(io::ErrorKind::HostUnreachable.into());
         }
-        let Network { config, endpoint, .. } = &self.network;
+        let config = &self.network.config;
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
-            None => endpoint.connect(self.peer, &config.get_node(self.peer).map_err(io::Error::other)?.address).await?,
+            None => self.network.connect(self.peer).await?,
         };
         let frame = encode_message(&request)?;
         let timeout =

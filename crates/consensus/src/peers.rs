@@ -29,15 +29,23 @@ pub(crate) struct PeerHealth {
 }
 
 impl<S: ReplicatedState> Consensus<S> {
-    /// Answers another controller's requests. To refuse one, it closes the connection.
-    pub async fn serve_peer(&self, mut connection: Connection) -> anyhow::Result<()> {
+    /// Answers another controller's requests. To refuse one, it closes the connection. Returns the connection if it is from
+    /// [`Self::connect_to_peer`].
+    pub async fn serve_peer(&self, mut connection: Connection) -> anyhow::Result<Connection> {
         let (mut archive, mut state) = (None, Vec::new());
         loop {
-            let response = self
-                .handle_request(connection.peer, connection.receiver.receive().await?, &mut archive, &mut state)
-                .await?;
+            let response = match connection.receiver.receive().await? {
+                Request::ReleaseConnection => return Ok(connection),
+                request => self.handle_request(connection.peer, request, &mut archive, &mut state).await?,
+            };
             connection.sender.send_frame(response).await?;
         }
+    }
+
+    /// Opens a connection to another controller, for messages of the caller's own.
+    pub async fn connect_to_peer(&self, peer: NodeId) -> std::io::Result<Connection> {
+        let mut connection = self.network.connect(peer).await?;
+        connection.sender.send(&Request::ReleaseConnection).await.map(|()| connection)
     }
 
     /// Returns the status of every controller, as this one sees it.
@@ -160,6 +168,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let raft = self.raft.get().context("this controller has not passed the restart barrier");
         let create_archive = || IncomingArchive::new(self.database.clone());
         Ok(match request {
+            Request::ReleaseConnection => unreachable!("`serve_peer` handles it"),
             Request::Report => encode_message(&self.build_report()),
             Request::ReadPosition => encode_message(&self.confirm_read_position().await?),
             Request::AttestPosition(sets) => {

@@ -11,3 +11,7 @@ pub mod state;
 
 pub use metaroute_consensus::{Counters, verify_backup};
 pub use process::{RestoreOptions, find_lost_version, is_backup_file, restore_backup, run};
+pub use resolution::MergeInputs;
+
+/// The stack of the main thread, on which the compiler's limits on nesting are tested.
+const THREAD_STACK_BYTES: usize = 8 << 20;

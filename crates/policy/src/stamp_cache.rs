@@ -108,8 +108,11 @@ impl<K: Eq + Hash + Serialize + DeserializeOwned, V: Clone + Serialize + Deseria
     fn write_file(self) -> io::Result<()> {
         let added = self.added.into_inner().unwrap_or_else(PoisonError::into_inner);
         let (Some(executable), Some(directory)) = (self.executable, self.path.parent()) else { return Ok(()) };
-        let added_bytes: u64 = added.iter().flat_map(|((stamps, _), _)| stamps.iter().flatten()).map(|stamp| stamp.size).sum();
-        if added.is_empty() || added_bytes + BYTES_PER_FILE * (added.len() as u64) < BYTES_PER_VALUE * self.stored.len() as u64 {
+        let added_bytes: u64 =
+            added.iter().flat_map(|((stamps, _), _)| stamps.iter().flatten()).map(|stamp| stamp.size).sum();
+        if added.is_empty()
+            || added_bytes + BYTES_PER_FILE * (added.len() as u64) < BYTES_PER_VALUE * self.stored.len() as u64
+        {
             return Ok(());
         }
         let mut values = IndexMap::default();

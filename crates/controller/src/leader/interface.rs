@@ -49,6 +49,11 @@ pub trait Environment: Send + Sync {
         Duration::ZERO
     }
 
+    /// Returns true if another controller has found the merge right. With the default, the leader checks each merge itself.
+    fn delegate_merge_check(&self, _inputs: &crate::resolution::MergeInputs) -> bool {
+        false
+    }
+
     /// Returns the wall-clock time, which is only displayed.
     fn get_timestamp(&self) -> Timestamp;
 }

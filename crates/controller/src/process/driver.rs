@@ -4,14 +4,16 @@ use super::Controller;
 use crate::{
     history::ChangeIndex,
     leader::{Environment, Input, Leader, LeaderOptions, Output, Request, RequestId, Response},
+    resolution::MergeInputs,
     state::Rollout,
 };
 use metaroute_api::{ApiResult, Caller};
 use metaroute_consensus::Applied;
-use metaroute_policy::{CancelOnDrop, Cancellation};
+use metaroute_policy::{CancelOnDrop, Cancellation, poll_cancellation};
 use metaroute_protocol::{Bytes, ControllerMessage, Leadership, LogPosition, NetworkCache, Timestamp, WorkerMessage};
 use std::{collections::HashMap, io, sync::Arc, time::Duration};
 use tokio::{
+    runtime::Handle,
     sync::{Notify, mpsc, oneshot},
     task::JoinSet,
     time::Instant,
@@ -19,6 +21,7 @@ use tokio::{
 
 /// When the queue is full, connections are no longer read.
 const QUEUE_CAPACITY: usize = 4096;
+const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) enum Message {
@@ -91,6 +94,18 @@ impl Environment for Arc<Controller> {
 
     fn get_rollout_age(&self, rollout: &Rollout) -> Duration {
         self.find_rollout_age(rollout).unwrap_or_default()
+    }
+
+    fn delegate_merge_check(&self, inputs: &MergeInputs) -> bool {
+        let (runtime, mut check) = (Handle::current(), std::pin::pin!(Controller::delegate_merge_check(self, inputs)));
+        loop {
+            poll_cancellation();
+            if let Ok(is_confirmed) =
+                runtime.block_on(async { tokio::time::timeout(CANCELLATION_POLL_INTERVAL, &mut check).await })
+            {
+                return is_confirmed;
+            }
+        }
     }
 
     fn get_timestamp(&self) -> Timestamp {

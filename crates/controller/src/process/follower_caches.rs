@@ -49,6 +49,7 @@ fn plan_unchanged_policy(snapshot: &Snapshot) -> ApiResult<()> {
     let edit = Edit { policy: Some(intent.policy.clone().into()), is_dry_run: true, ..Edit::default() };
     let (policy, assertions) = (snapshot.resolve_edit(edit)?.policy, intent.parse_assertions(None)?);
     intent.plan_dry_run(policy, Default::default(), assertions, &Default::default(), None).prepare_explanation();
+    metaroute_merge::prepare_merge_checks(&intent.policy);
     // The job of an edit has a patch of this.
     drop(snapshot.state.get_committed_policy().and_then(|policy| policy.compile_policy()));
     Ok(())

@@ -6,7 +6,8 @@ use metaroute_api::Caller;
 use metaroute_policy::Timings;
 use metaroute_protocol::{FleetStatus, NodeState};
 use metaroute_transport::prometheus::{
-    HistogramVec, IntGaugeVec, register_histogram_vec, register_int_gauge, register_int_gauge_vec,
+    HistogramVec, IntCounterVec, IntGaugeVec, register_histogram_vec, register_int_counter_vec, register_int_gauge,
+    register_int_gauge_vec,
 };
 use std::{sync::LazyLock, time::Duration};
 
@@ -20,6 +21,15 @@ static STAGE_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
     )
     .expect("the metric is registered once")
 });
+
+pub(super) fn count_delegated_check(is_confirmed: bool) {
+    static CHECKS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+        let help = "Checks of merges that the leader gave to a follower";
+        register_int_counter_vec!("metaroute_controller_delegated_checks_total", help, &["is_confirmed"])
+            .expect("the metric is registered once")
+    });
+    CHECKS.with_label_values(&[is_confirmed.to_string()]).inc();
+}
 
 pub(super) fn record_timings(timings: &Timings) {
     timings.0.iter().for_each(|time| STAGE_SECONDS.with_label_values(&[&time.stage]).observe(time.seconds));

@@ -4,6 +4,7 @@ mod admission;
 mod backup;
 mod command_log;
 mod damage;
+mod delegation;
 mod driver;
 mod emergency;
 mod follower_caches;
@@ -27,6 +28,7 @@ pub use backup::{find_lost_version, is_backup_file};
 pub use restore::{RestoreOptions, restore_backup};
 
 use crate::{
+    THREAD_STACK_BYTES,
     history::ChangeIndex,
     state::{Change, Command, State},
 };
@@ -43,9 +45,6 @@ use tokio::{
     sync::{oneshot, watch},
 };
 
-/// The stack of the main thread, on which the compiler's limits on nesting are tested.
-const THREAD_STACK_BYTES: usize = 8 << 20;
-
 /// What the tasks of the process share.
 struct Controller {
     id: NodeId,
@@ -56,6 +55,7 @@ struct Controller {
     networks: Arc<NetworkCache>,
     admission: admission::Admission,
     rollout_admission: admission::Admission,
+    delegation: delegation::Delegation,
     workers: workers::WorkerLinks,
     /// Whether this process has applied every entry that preceded its start.
     has_caught_up: AtomicBool,
@@ -126,6 +126,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         networks: Default::default(),
         admission: Default::default(),
         rollout_admission: admission::Admission::new(crate::leader::MAX_ROLLOUT_COUNT),
+        delegation: Default::default(),
         workers: Default::default(),
         has_caught_up: Default::default(),
         driver: Default::default(),
@@ -181,9 +182,11 @@ async fn accept_connections(
         let (connection, controller) = (listener.accept().await, controller.clone());
         let peer = connection.peer;
         let runtime = if peer.role == Role::Worker { worker_runtime.clone() } else { Handle::current() };
+        let check_runtime = worker_runtime.clone();
         runtime.spawn(async move {
             let result = match peer.role {
-                Role::Controller => controller.consensus.serve_peer(connection).await,
+                Role::Controller => (controller.consensus.serve_peer(connection).await)
+                    .map(|connection| drop(check_runtime.spawn(controller.serve_merge_check(connection)))),
                 Role::Worker => controller.serve_worker(connection).await,
             };
             tracing::debug!(%peer, ?result, "a connection ended");

@@ -3,10 +3,10 @@
 use super::Controller;
 use crate::history::HistoryReader;
 use crate::leader::{Intent, Request, Response};
-use crate::resolution::{Edit, MergedEdit};
+use crate::resolution::{Edit, MergedEdit, run_in_parallel};
 use crate::state::State;
-use metaroute_api::{ApiError, ApiResult, Caller};
-use metaroute_policy::Sources;
+use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
+use metaroute_policy::{Sources, catch_panic, time_stage};
 use metaroute_protocol::{Blob, Verdict, VerdictState};
 use std::sync::Arc;
 
@@ -34,7 +34,12 @@ impl Snapshot {
         let merged = edit.merge_into(self.get_history(), self.intent.version)?;
         let policy = merged.policy.load_value()?.clone();
         let pin = metaroute_policy::CompilationPin::new(&policy);
-        let (verdict, inventory) = (merged.prove_before_merge_check(self.get_history())?, merged.inventory.clone());
+        let prove = || merged.prove_before_merge_check(self.get_history());
+        // The plan of a job needs the compiled policy as a blob.
+        let encode_policy =
+            || catch_panic(|| merged.refusal.is_none().then(|| merged.policy.load_blob().compile_policy()));
+        let (verdict, _) = time_stage("leader: plan the job", || run_in_parallel(prove, encode_policy))?;
+        let (verdict, inventory) = (verdict?, merged.inventory.clone());
         let merge_check = (verdict.state == VerdictState::Passed && merged.needs_merge_check())
             .then(|| MergeCheck { snapshot: self.clone(), merged });
         Ok(ResolvedEdit { policy, pin, inventory, verdict, merge_check })
@@ -55,6 +60,20 @@ impl MergeCheck {
     /// Returns the verdict of a wrong merge.
     pub(super) fn find_refusal(self) -> ApiResult<Option<Verdict>> {
         self.merged.check_deferred_merge(self.snapshot.get_history())
+    }
+
+    /// As [`Self::find_refusal`], unless a follower finds the merge right.
+    pub(super) async fn delegate_check(self) -> ApiResult<Option<Verdict>> {
+        // Not `run_computation`, in whose queue the follower would wait for later edits to compile.
+        let describe = tokio::task::spawn_blocking(|| (self.merged.describe_merge(self.snapshot.get_history()), self));
+        let (inputs, check) = describe.await.map_err(ApiError::internal)?;
+        if let Some(inputs) = inputs?
+            && Controller::delegate_merge_check(&check.snapshot.controller, &inputs).await
+        {
+            tokio::task::spawn_blocking(|| drop(check));
+            return Ok(None);
+        }
+        run_computation(|| check.find_refusal()).await
     }
 }
 

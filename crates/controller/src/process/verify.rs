@@ -76,7 +76,7 @@ impl Controller {
             return Ok(Verdict { timings, ..verdict });
         };
         // Few merges are wrong, so the check does not delay the dry run. Its refusal ends the dry run, and precedes its errors.
-        let check = async { run_computation(|| merge_check.find_refusal()).await.transpose().map_or(Ok(()), Err) };
+        let check = async { merge_check.delegate_check().await.transpose().map_or(Ok(()), Err) };
         let verdict = tokio::try_join!(dry_run.map(Ok), check).map_or_else(|refusal| refusal, |(result, ())| result)?;
         timings.add_stages("leader: check the merge", start, &verdict.timings);
         Ok(Verdict { timings, ..verdict })

@@ -4,6 +4,7 @@ mod base;
 mod blame;
 mod content;
 mod emergency;
+mod merge_inputs;
 mod part;
 mod proof;
 mod rebase;
@@ -16,6 +17,8 @@ use std::sync::Arc;
 
 pub(crate) use base::{ResolvedBase, find_pending_request};
 pub(crate) use content::Content;
+use itertools::{EitherOrBoth, Itertools};
+pub use merge_inputs::MergeInputs;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_merge::{InventoryDiff, rename_root};
 use metaroute_network::Network;
@@ -23,7 +26,7 @@ use metaroute_policy::Sources;
 use metaroute_protocol::{Authorization, Base, Blob, ReviewedRollback, Right, Verdict};
 pub(crate) use part::Part;
 use proof::UncheckedMerge;
-pub(crate) use proof::{MergedEdit, Resolution, VersionRecords};
+pub(crate) use proof::{MergedEdit, Resolution, VersionRecords, run_in_parallel};
 use rebase::Rebased;
 pub(crate) use refusal::Refusal;
 
@@ -241,8 +244,9 @@ fn read_part<P: Part>(history: HistoryReader, version: Option<u64>) -> ApiResult
 
 /// Refuses `new` if it changes a file that it does not use.
 fn check_unused_files(old: &Sources, new: &Sources) -> Option<Refusal> {
-    let changed = new.files.iter().filter(|&(name, text)| old.files.get(name).is_some_and(|old_text| old_text != text));
-    let name = new.list_unused_files(changed.map(|(name, _)| name.as_str()).collect()).pop_first()?;
+    let pairs = old.files.iter().merge_join_by(&new.files, |old, new| old.0.cmp(new.0)).filter_map(EitherOrBoth::both);
+    let changed = pairs.filter(|(old, new)| old.1 != new.1).map(|(_, (name, _))| name.as_str());
+    let name = new.list_unused_files(changed.collect()).pop_first()?;
     Some(Refusal::UnusedEdit { file: name.to_owned() })
 }
 
@@ -288,7 +292,11 @@ fn describe_kept_inventory(
 /// Returns a warning if `policy` has a file with a hidden path that `old_policy` lacks.
 fn describe_new_hidden_file(old_policy: &Sources, policy: &Sources) -> Option<String> {
     let is_hidden = |name: &str| name.split('/').any(|part| part.starts_with('.') && !matches!(part, "." | ".."));
-    let name = policy.files.keys().find(|name| is_hidden(name) && !old_policy.files.contains_key(*name))?;
+    let may_be_hidden = |name: &str| name.starts_with('.') || name.contains("/.");
+    let name = policy
+        .files
+        .keys()
+        .find(|name| may_be_hidden(name) && is_hidden(name) && !old_policy.files.contains_key(*name))?;
     Some(format!(
         "`pull` cannot write {name}, because its path is hidden. Use a path with no name that starts with `.`."
     ))

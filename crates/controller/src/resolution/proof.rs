@@ -7,7 +7,9 @@ use std::sync::Arc;
 use metaroute_api::{ApiError, ApiResult, ErrorKind, check_edited_policy, describe_incompatibility};
 use metaroute_merge::{CheckError, MergeChecker, MergeVersions, SourceDiff};
 use metaroute_network::Network;
-use metaroute_policy::{Cancellation, CompilationPin, Policy, Sources, compile, poll_cancellation};
+use metaroute_policy::{
+    Cancellation, CompilationPin, Policy, Sources, compile, is_panic_caught, poll_cancellation, set_panic_caught,
+};
 use metaroute_protocol::{Blob, BlobId, Bytes, Verdict, VerdictState};
 
 use super::blame::blame_conflicts;
@@ -99,6 +101,25 @@ impl VersionRecords {
     }
 }
 
+/// Calls `first` on this thread and `second` on another, which has the same cancellation.
+pub(crate) fn run_in_parallel<T, U: Send>(
+    first: impl FnOnce() -> T,
+    second: impl FnOnce() -> U + Send,
+) -> ApiResult<(T, U)> {
+    let (cancellation, is_caught) = (Cancellation::get_current(), is_panic_caught());
+    std::thread::scope(|scope| {
+        let run_second = || {
+            set_panic_caught(is_caught);
+            cancellation.run(second)
+        };
+        let builder = std::thread::Builder::new().stack_size(crate::THREAD_STACK_BYTES);
+        let thread = builder.spawn_scoped(scope, run_second).map_err(ApiError::internal)?;
+        let (result, other) = (first(), thread.join());
+        poll_cancellation();
+        Ok((result, other.unwrap_or_else(|panic| std::panic::resume_unwind(panic)).map_err(ApiError::internal)?))
+    })
+}
+
 impl MergedEdit {
     /// Whether its commit attaches or detaches assertions.
     pub(crate) fn changes_assertions(&self) -> bool {
@@ -176,7 +197,10 @@ impl MergedEdit {
     /// Checks the merge of a proved rollout, which the dry run need not wait for. If it is wrong, returns the resolution that
     /// refuses it.
     pub(crate) fn complete_rollout(&self, history: HistoryReader) -> ApiResult<Result<VersionRecords, Resolution>> {
-        let refusal = self.needs_merge_check().then(|| self.clone().check_deferred_merge(history).transpose());
+        let is_confirmed =
+            self.describe_merge(history)?.is_some_and(|inputs| history.environment.delegate_merge_check(&inputs));
+        let refusal =
+            (self.needs_merge_check() && !is_confirmed).then(|| self.clone().check_deferred_merge(history).transpose());
         if let Some(verdict) = refusal.flatten() {
             return self.create_resolution(verdict, CompilationPin::new(self.policy.load_value()?)).map(Err);
         }
@@ -242,14 +266,7 @@ impl MergedEdit {
             local: submitted.load_value()?,
             deployed: &self.old_policy,
         };
-        let cancellation = Cancellation::get_current();
-        std::thread::scope(|scope| {
-            let thread = scope.spawn(|| cancellation.run(|| MergeChecker::compile(versions.map(Arc::as_ref))));
-            let result = compute();
-            let checker = thread.join();
-            poll_cancellation();
-            Ok((result, checker.unwrap_or_else(|panic| std::panic::resume_unwind(panic)).map_err(ApiError::internal)?))
-        })
+        run_in_parallel(compute, || MergeChecker::compile(versions.map(Arc::as_ref)))
     }
 
     /// Refuses `merged` unless it behaves as both edits imply.

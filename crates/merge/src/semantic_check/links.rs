@@ -13,12 +13,14 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 /// What the last checks have read of their network.
 static LAST_NETWORK: Mutex<Option<BoundNetwork>> = Mutex::new(None);
 
+type SharedColumn = Arc<OnceLock<Column>>;
+
 struct BoundNetwork {
     network: Network,
     program: Arc<Program>,
     bindings: Bindings,
     /// By [`Links::identify_column`].
-    columns: HashMap<u64, Arc<OnceLock<Column>>>,
+    columns: HashMap<u64, SharedColumn>,
 }
 
 /// Forgets another network than `network`.
@@ -45,7 +47,7 @@ pub(super) struct Links<'a> {
     /// Has the declared values of each attribute.
     declarations: Assumptions<'a>,
     bindings: OnceCell<Option<Bindings>>,
-    columns: HashMap<Variable, (Operand, OnceCell<Arc<OnceLock<Column>>>)>,
+    columns: HashMap<Variable, (Operand, OnceCell<SharedColumn>)>,
 }
 
 struct Column {
@@ -93,7 +95,7 @@ impl<'a> Links<'a> {
         Ok(index.is_some())
     }
 
-    fn find_shared_column(&self, network: &Network, operand: Operand) -> Option<Arc<OnceLock<Column>>> {
+    fn find_shared_column(&self, network: &Network, operand: Operand) -> Option<SharedColumn> {
         let key = self.identify_column(operand)?;
         Some(lock_last_network(network).as_mut()?.columns.entry(key).or_default().clone())
     }

@@ -89,7 +89,7 @@ fn send_request(cluster: &TestCluster, node: &Value, endpoint: &str, body: &str)
 }
 
 /// Returns the value of a Prometheus counter, which is 0 until `node` has registered it.
-fn read_counter(cluster: &TestCluster, node: &Value, name: &str) -> u64 {
+pub(crate) fn read_counter(cluster: &TestCluster, node: &Value, name: &str) -> u64 {
     let mut lines = send_request(cluster, node, "GET /metrics", "");
     lines.find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0)
 }

@@ -1,7 +1,8 @@
 //! Concurrent edits: `pull`, bases, merges, conflicts, and stored inventories.
 
+use crate::analysis::read_counter;
 use crate::common::Arguments;
-use crate::fixture::{TestCluster, assert_contains, kill_nodes, send_request};
+use crate::fixture::{TestCluster, assert_contains, kill_nodes, send_request, wait_until};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -352,4 +353,24 @@ fn a_merge_needs_valid_syntax_and_keeps_the_new_name_of_the_root() {
     assert_eq!(send_request(&cluster.get_node("controller-1"), &ada.token, "POST /v1/merge", &body), 400);
     ada.roll_out_edit(0, "/16", "/16]");
     assert_eq!(cluster.run_json(0, &[&"history"])["versions"][0]["source"]["root"], "q.mr");
+}
+
+#[test]
+fn a_follower_confirms_a_right_merge_and_the_leader_refuses_a_wrong_one() {
+    let cluster = start_cluster();
+    let [ada, ben, eve] = ["ada", "ben", "eve"].map(|name| Engineer::new(&cluster, name));
+    let count_confirmed = || {
+        let controllers = cluster.list_nodes().into_iter().filter(|node| node["role"] == "controller");
+        let metric = "metaroute_controller_delegated_checks_total{is_confirmed=\"true\"}";
+        controllers.map(|node| read_counter(&cluster, &node, metric)).sum::<u64>()
+    };
+    ada.roll_out_edit(0, "add 1", "if prefix in [1::/16] then add 2 else add 1");
+    edit_file(&ben.policy, "deny false", "deny false deny prefix in [2::/16]");
+    // The leader does the check itself if a follower is late.
+    wait_until(|| ben.run_json(0, &[&"verify", &ben.policy])["merge_base_version"] == 2 && count_confirmed() > 0);
+
+    edit_file(&eve.policy, "add 1", "if prefix in [1:5::/32] then add 3 else add 1");
+    for command in ["verify", "rollout"] {
+        assert_contains(&eve.run_json(1, &[&command, &eve.policy])["reason"], "of a route with prefix 1:5::/32");
+    }
 }
