@@ -108,17 +108,13 @@ struct Peers {
 impl Peers {
     fn new(network: &Network) -> Self {
         let mut peers = Self { by_address: HashMap::default(), by_asn: HashMap::default() };
-        // An even arc is its row of `links.csv` as it is written.
-        for arc in network.list_forward_arcs() {
-            for (column, router) in
-                [("router_address", network.get_receiver(arc)), ("neighbor_address", network.get_sender(arc))]
-            {
-                let address =
-                    network.get_link_attribute(arc, column).and_then(|text| text.split('/').next()?.parse().ok());
-                address.into_iter().for_each(|address| _ = peers.by_address.entry(address).or_default().insert(router));
-                let asn = network.get_router_attribute(router, "asn").and_then(parse_integer);
-                asn.into_iter().for_each(|asn| _ = peers.by_asn.entry(asn).or_default().insert(router));
-            }
+        for arc in network.list_arcs() {
+            let router = network.get_receiver(arc);
+            network
+                .list_arc_addresses(arc)
+                .for_each(|address| _ = peers.by_address.entry(address).or_default().insert(router));
+            let asn = network.get_router_attribute(router, "asn").and_then(parse_integer);
+            asn.into_iter().for_each(|asn| _ = peers.by_asn.entry(asn).or_default().insert(router));
         }
         peers
     }
@@ -159,7 +155,7 @@ impl Dump {
 }
 
 /// Returns `None` for an extended community.
-fn format_community(community: MetaCommunity) -> Option<String> {
+pub(crate) fn format_community(community: MetaCommunity) -> Option<String> {
     Some(match community {
         MetaCommunity::Plain(Community::Custom(asn, value)) => format!("{}:{value}", asn.to_u32()),
         MetaCommunity::Plain(Community::NoExport) => "65535:65281".to_owned(),

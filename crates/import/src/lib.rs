@@ -18,6 +18,7 @@ mod links;
 mod names;
 mod prefix_table;
 mod regions;
+mod table_dump;
 mod text_table;
 
 pub use announcements::import_announcements;
@@ -25,6 +26,7 @@ pub use assumptions::{AssumptionSummary, Assumptions};
 pub use error::ImportError;
 pub use formats::Format;
 pub use frr::import_configurations;
+pub use table_dump::read_table_dump;
 
 use input::Input;
 use itertools::{Itertools, izip};

@@ -9,11 +9,12 @@ use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-/// How each kind of report begins: routes, link loads, a diff, a verdict and a sweep.
-const REPORT_PREFIXES: [&str; 5] = [
+/// How each kind of report begins: routes, link loads, a diff, drift, a verdict and a sweep.
+const REPORT_PREFIXES: [&str; 6] = [
     "prefix,router,status,next_hop,",
     "router,neighbor,load_mbps,utilization",
     "prefix,router,change,old_next_hop,",
+    "prefix,router,difference,",
     "### Policy ",
     "Of ",
 ];

@@ -47,6 +47,7 @@ mod reload;
 mod routers;
 mod schema;
 mod sessions;
+mod table_dump;
 mod tables;
 mod text;
 
@@ -76,6 +77,7 @@ pub use routers::is_total_label;
 pub use schema::{
     DEMANDS_FILE, DESTINATIONS_FILE, LINKS_FILE, ROUTERS_FILE, SESSIONS_FILE, SRLG_COLUMN, split_risk_groups,
 };
+pub use table_dump::{DumpedPath, TableDump};
 pub use tables::{InventoryRow, Table};
 pub use text::{decode_text, list_content_lines, list_lines_with, normalize_line_ends, normalize_unicode, read_text};
 

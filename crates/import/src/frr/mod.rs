@@ -15,6 +15,8 @@ mod statement;
 mod terms;
 mod writer;
 
+pub(crate) use communities::Pattern;
+
 use crate::error::ParseError;
 use crate::input::Input;
 use crate::names::{deduplicate_names, sanitize_name};

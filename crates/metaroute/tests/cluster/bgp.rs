@@ -163,3 +163,21 @@ fn overlay_follows_events_and_merged_sessions_and_refuses_unsafe_reflectors() {
     cluster.run_json(0, &[&"rollout", &mesh]);
     wait_for_simulated_routes(&cluster, &mesh);
 }
+
+#[test]
+fn drift_compares_with_the_deployed_version_and_its_events() {
+    let (network, example) = (TempDir::new().unwrap(), get_repository_path("examples/frr/routers"));
+    run_json(0, &[&"import", &example, &"--out", &network.path()]);
+    let policy = network.path().join("policy.mr");
+    let cluster = TestCluster::start_with_policy(network, &policy, 1);
+    let path = r#"[{"bestpath":true,"locPrf":200,"path":"","peerId":"10.255.0.1","nexthops":[{"ip":"NEXT_HOP"}]}]"#;
+    let [from_core, from_edge] = ["10.255.0.1", "10.255.0.3"].map(|address| path.replace("NEXT_HOP", address));
+    let text = format!(r#"{{"routes":{{"203.0.113.0/24":{from_core},"203.0.113.128/26":{from_edge}}}}}"#);
+    let dump = cluster.write_file("edge2.json", &text);
+    let report = cluster.run_json(0, &[&"drift", &dump]);
+    assert_eq!((&report["version"], &report["routers"][0]["equal_count"]), (&1.into(), &2.into()));
+
+    cluster.run_json(0, &[&"inject", &cluster.write_file("events.txt", "router-crash edge1\n")]);
+    let sample = &cluster.run_json(1, &[&"drift", &dump])["samples"][0];
+    assert_eq!((&sample["prefix"], &sample["difference"]), (&"203.0.113.128/26".into(), &"extra".into()));
+}

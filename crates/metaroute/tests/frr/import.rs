@@ -2,6 +2,7 @@
 
 use crate::common::{get_repository_path, run_command, run_json, write_file};
 use crate::comparison::{Comparison, Expectation, compile_policy, export_policy};
+use crate::drift::assert_drift_is_found;
 use crate::lab::{can_run_frr, find_address};
 use crate::{create_route_map_case, write_overlay_policy};
 use itertools::Itertools;
@@ -132,6 +133,7 @@ fn frr_agrees_with_the_import_of_the_example() {
         let comparison = Comparison::start_configured(&imported.get_policy(), network, &example.join("routers"));
         comparison.assert_agreement();
         assert_saved_configurations_agree(&comparison);
+        assert_drift_is_found(&comparison, &imported);
     }
 }
 

@@ -105,7 +105,7 @@ impl Router {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    fn load_configuration(&self, text: &str) {
+    pub(crate) fn load_configuration(&self, text: &str) {
         self.run_tool(&["sh", "-c", "cat > /run/input.conf && vtysh -f /run/input.conf"], text);
     }
 

@@ -1,8 +1,9 @@
-//! `export frr`, `import` and `overlay`, checked against real FRR routers with ordinary neighbors.
+//! `export frr`, `import`, `drift` and `overlay`, checked against real FRR routers with ordinary neighbors.
 
 #[path = "../common/mod.rs"]
 mod common;
 mod comparison;
+mod drift;
 mod import;
 mod lab;
 

@@ -1,6 +1,7 @@
 //! The commands that simulate a policy and analyze its routes.
 
 mod diff;
+mod drift;
 mod explain;
 mod input;
 mod plain;
@@ -22,6 +23,8 @@ pub(crate) enum Command {
     Sweep(sweep::Arguments),
     /// Print every route that a policy changes, as CSV
     Diff(diff::Arguments),
+    /// Compare the BGP tables of real routers with the simulated ones
+    Drift(drift::Arguments),
 }
 
 impl Command {
@@ -31,6 +34,7 @@ impl Command {
             Self::Explain(arguments) => arguments.run(output),
             Self::Sweep(arguments) => arguments.run(output),
             Self::Diff(arguments) => arguments.run(output),
+            Self::Drift(arguments) => arguments.run(output),
         };
         result.or_else(|error| error.downcast::<input::Rejection>()?.print_report(output))
     }
