@@ -5,8 +5,8 @@ use std::sync::Arc;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{ArcContext, ArcId, Network};
 use metaroute_plain::Options;
-use metaroute_policy::{Claims, Direction};
-use metaroute_prover::{ClaimProver, ClaimResult};
+use metaroute_policy::{Claims, Direction, Sources};
+use metaroute_prover::ClaimProver;
 use metaroute_testing::{
     Oracle, TestRng, compile_policy, create_rng, for_each_seed, generate_external_network, generate_external_policy,
     generate_session_condition,
@@ -81,22 +81,95 @@ fn no_route_contradicts_a_proved_claim() {
                 let context = create_context(network.get_prefix(destination));
                 route.is_some_and(|route| claims.is_contradicted(index, &route.weight, &context))
             };
-            match prover.decide_claim(index, create_context) {
-                ClaimResult::Holds => {
-                    assert!(
-                        !network.list_destinations().any(is_contradicted),
-                        "{:?} on arc {arc}:\n{source}",
-                        rules[index]
-                    );
-                    proved_count += 1;
-                }
-                ClaimResult::Fails(..) => refuted_count += 1,
-                ClaimResult::Unknown => unknown_count += 1,
+            if prover.is_proved(index, &create_context(Default::default())) {
+                assert!(
+                    !network.list_destinations().any(is_contradicted),
+                    "{:?} on arc {arc}:\n{source}",
+                    rules[index]
+                );
+                proved_count += 1;
+            } else if prover.find_counterexample(index, create_context).is_some() {
+                refuted_count += 1;
+            } else {
+                unknown_count += 1;
             }
         }
     });
     let counts = [proved_count, refuted_count, unknown_count];
     assert!(proved_count > 1000 && refuted_count > 1000 && unknown_count * 100 < refuted_count, "{counts:?}");
+}
+
+/// Returns a prefix within 10.0.0.0/28, and a length that is at least its own.
+fn generate_block(rng: &mut TestRng) -> (String, u32) {
+    let length = rng.random_range(28..=32);
+    (
+        format!("10.0.0.{}/{length}", rng.random_range(0..16) >> (32 - length) << (32 - length)),
+        rng.random_range(length..=32),
+    )
+}
+
+fn generate_prefix_condition(rng: &mut TestRng) -> String {
+    let negation = if rng.random_bool(0.4) { "not " } else { "" };
+    match rng.random_range(0..6) {
+        0 => format!("{negation}route.path last == {}", rng.random_range(2..5)),
+        1 | 2 => format!(
+            "{negation}rpki_{}(\"vrps.csv\", route.path last)",
+            ["valid", "invalid", "not_found"][rng.random_range(0..3)]
+        ),
+        _ => {
+            let format_range = |(prefix, length)| format!("{prefix} {} {length}", ["ge", "le"][length as usize % 2]);
+            format!("{negation}prefix in [{}]", [(); 2].map(|()| format_range(generate_block(rng))).join(", "))
+        }
+    }
+}
+
+#[test]
+fn claim_about_prefixes_and_origins_is_proved_exactly_if_no_announcement_contradicts_it() {
+    // The neighbors announce each class of prefixes with each origin that the rules can tell apart.
+    let blocks = (27..=32)
+        .flat_map(|length| (0..32).step_by(1 << (32 - length)).map(move |host| format!("10.0.0.{host}/{length}")));
+    let rows = itertools::iproduct!(blocks, 2..6).map(|(prefix, asn)| format!("{prefix},x{asn},{asn}\n"));
+    let network = &Network::from_csv(
+        "name,asn\nr,1\nx2,2\nx3,3\nx4,4\nx5,5\n",
+        "router,neighbor\nr,x2\nr,x3\nr,x4\nr,x5\n",
+        &format!("prefix,router,as_path\n{}", rows.collect::<String>()),
+    )
+    .unwrap();
+    let mut counts = [0, 0];
+    for_each_seed(60, |seed| {
+        let rng = &mut create_rng(seed);
+        let entries = [(); 5].map(|()| (generate_block(rng), rng.random_range(0..5)));
+        let entries =
+            entries.map(|((prefix, length), asn)| format!("AS{},{prefix},{length}\n", asn * u32::from(asn != 1)));
+        let conditions = [(); 10].map(|()| [(); 2].map(|()| generate_prefix_condition(rng)).join(" and "));
+        let source = format!(
+            "attribute router.asn: 1..9  external router.asn != 1
+            let path = sequence(router.asn, max_length = 8) as bgp.as_path {{ originate []  extend prepend 1  receive keep }}
+            policy edge = filter(path) {{ deny receive {}  deny receive {}  deny send rpki_valid(\"vrps.csv\", 1) }}",
+            conditions[8], conditions[9]
+        );
+        let files = [("policy.mr", source), ("vrps.csv", format!("ASN,IP Prefix,Max Length\n{}", entries.concat()))];
+        let sources = Sources::new("policy.mr", files.clone().map(|(name, text)| (name.to_owned(), text)).into());
+        let rules = Vec::from_iter(conditions[..8].iter().map(|text| (Direction::Receive, text.as_str())));
+        let claims = Claims::compile(&sources, &rules).unwrap();
+        let program = &*claims.policy.program;
+        let (bindings, oracle) = (&network.bind(program).unwrap(), Oracle::solve(program, network));
+        let query_program = claims.build_query_program(bindings.symbols());
+        let mut prover = ClaimProver::new(&claims, &query_program);
+        let create_context = |arc, prefix| ArcContext { program, network, bindings, arc, prefix };
+        for (index, rule) in rules.iter().enumerate() {
+            let is_contradicted =
+                itertools::iproduct!(network.list_forward_arcs(), network.list_destinations()).any(|(arc, id)| {
+                    let route = oracle.get_route(network.get_sender(arc), id).unwrap();
+                    claims.is_contradicted(index, &route.weight, &create_context(arc, network.get_prefix(id)))
+                });
+            let is_proved = prover.is_proved(index, &create_context(ArcId(0), Default::default()));
+            let is_refuted = prover.find_counterexample(index, |prefix| create_context(ArcId(0), prefix)).is_some();
+            assert_eq!([!is_proved, is_refuted], [is_contradicted; 2], "{rule:?}\n{files:?}");
+            counts[usize::from(is_proved)] += 1;
+        }
+    });
+    assert!(counts[0] > 50 && counts[1] > 50, "{counts:?}");
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub struct ClaimQuery {
     known: Vec<Option<ComponentValue>>,
 }
 
-/// Replaces the id of each prefix list by the key of its content.
+/// Replaces the id of each prefix list and symbol by a key of its content.
 struct ListKeys<'a>(&'a Program);
 
 impl Renumbering for ListKeys<'_> {
@@ -48,15 +48,27 @@ impl Renumbering for ListKeys<'_> {
     }
 
     fn map_symbol(&self, symbol: Value) -> Value {
-        symbol
+        self.0.symbols.get(symbol as usize).map_or(symbol, |text| compute_fingerprint(text) as Value)
     }
 
     fn map_list(&self, id: PrefixListId) -> PrefixListId {
         self.0.prefix_lists[id].key() as PrefixListId
     }
 
+    /// A query reads only the attributes that follow those of the policy.
+    fn map_attribute_id(&self, id: AttributeId) -> AttributeId {
+        self.0.attributes.len() - id
+    }
+
     fn map_span(&self, span: Span) -> Span {
         span
+    }
+}
+
+impl ComponentKind {
+    /// Whether it is `tags(community, rank = none)`.
+    pub fn is_unranked_communities(&self) -> bool {
+        self.is_unranked_set() && matches!(self, Self::Tags { members, .. } if members.domain.is_community())
     }
 }
 
@@ -68,7 +80,7 @@ impl ClaimQuery {
 }
 
 impl Condition {
-    /// Identifies this condition among those of all programs that have the attributes, components and symbols of `program`.
+    /// Identifies this condition among those of all programs that have the components of `program`.
     pub fn compute_content_key(&self, program: &Program) -> Fingerprint {
         compute_fingerprint(&ListKeys(program).map_condition(self))
     }
@@ -349,7 +361,7 @@ impl Session<'_> {
             }
             (Action::Match { operand, arms, default }, _) => {
                 let value = operand.evaluate(self.context);
-                let arm = arms.iter().find(|(pattern, _)| *pattern == value).map(|(_, arm)| arm);
+                let arm = self.context.find_arm(arms, value);
                 self.test_prohibition(arm.or(default.as_deref()).expect("a match is exhaustive"), input)
             }
             (Action::Steps(steps), _) => Condition::disjoin(

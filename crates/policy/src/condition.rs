@@ -22,7 +22,7 @@ impl Condition {
     }
 
     /// The disjunction of `operands`.
-    pub(crate) fn disjoin(operands: impl IntoIterator<Item = Self>) -> Self {
+    pub fn disjoin(operands: impl IntoIterator<Item = Self>) -> Self {
         Self::combine_operands(operands, false)
     }
 

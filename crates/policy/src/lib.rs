@@ -60,6 +60,7 @@ mod panics;
 mod parallel;
 mod parsed_files;
 mod prefix_list;
+mod prefix_tests;
 mod program;
 mod registry;
 mod renumbering;

@@ -347,6 +347,24 @@ impl PrefixList {
         })
     }
 
+    /// Yields the ranges that have an address of `block`. Of a VRP table, it also yields the range that each entry authorizes.
+    pub fn list_overlapping_ranges(&self, block: IpNet) -> impl Iterator<Item = PrefixRange> {
+        let (ranges, lengths) = (self.ranges(), &self.entries.block_lengths[split_prefix(&block).0]);
+        let list_following = move |prefix| {
+            let first = PrefixRange { prefix, min_length: 0, max_length: 0 };
+            ranges.partition_point(|range| range.compare(&first).is_lt())..ranges.len()
+        };
+        let outer = lengths.iter().take_while(move |&&length| length < block.prefix_len()).flat_map(move |&length| {
+            let prefix = IpNet::new_assert(block.addr(), length).trunc();
+            list_following(prefix).take_while(move |&index| ranges[index].prefix == prefix)
+        });
+        let inner = list_following(block).take_while(move |&index| block.contains(&ranges[index].prefix));
+        outer.chain(inner).flat_map(move |index| {
+            let authorized = self.entries.authorizations.get(index).map(|entry| entry.max_length);
+            [ranges[index]].into_iter().chain(authorized.map(|max_length| PrefixRange { max_length, ..ranges[index] }))
+        })
+    }
+
     /// The prefixes that each AS may originate, sorted by AS number.
     pub fn split_by_origin(&self) -> Vec<(u32, Self)> {
         let entries = self.entries.authorizations.iter().zip(self.ranges()).filter(|(entry, _)| entry.asn != 0);

@@ -1,34 +1,37 @@
 //! Decides whether any route of some kind can cross a session with an external router.
+//!
+//! The solver never sees a prefix list or a VRP table. The search fixes one prefix of each class that the lists can tell apart, and
+//! solves what remains of the condition. See `journal/never.md`.
 
 use std::hash::{DefaultHasher, Hasher};
 
 use foldhash::HashMap;
 use ipnet::IpNet;
+use itertools::Itertools;
 use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
-use metaroute_policy::memo::{Memoized, get_or_try_compute};
-use metaroute_policy::{ABSENT, ClaimQuery, Claims, Condition, Context, Program, Weight};
+use metaroute_policy::memo::{Memoized, get_or_compute};
+use metaroute_policy::{ABSENT, ClaimQuery, Claims, Condition, Context, Program, Weight, poll_cancellation};
 
 use crate::budget::{Budget, WORK_LIMIT};
+use crate::circuit::Bit;
 use crate::encode::{Encoder, Layout};
-
-/// What is known about one claim on one session.
-#[derive(Clone, Debug, PartialEq)]
-pub enum ClaimResult {
-    Holds,
-    /// This route, before extension, contradicts it on the reference evaluator.
-    Fails(IpNet, Weight),
-    Unknown,
-}
+use crate::prefix_classes::{DEFAULT_PREFIX, list_class_members_within};
 
 /// Finding a core takes one proof for each prohibition, so a query with more gets none.
 const MAX_CORE_SEARCH_LENGTH: usize = 64;
 /// The number of cores that are searched for one claim.
 const MAX_CORE_COUNT: usize = 16;
+/// A search that has not ended after this many prefixes gives no proof.
+const MAX_PREFIX_COUNT: usize = 1 << 24;
+/// The most cases that are solved as one disjunction.
+const MAX_BATCH_SIZE: usize = 256;
+/// The number of solutions that are tried on the reference evaluator.
+const MAX_WITNESS_COUNT: usize = 16;
 
-/// States that a query has no solution.
-struct EmptyQuery;
+/// Whether a condition is proved to have no solution.
+struct IsEmpty(bool);
 
-impl Memoized for EmptyQuery {
+impl Memoized for IsEmpty {
     fn count_bytes(&self) -> usize {
         0
     }
@@ -37,13 +40,12 @@ impl Memoized for EmptyQuery {
 /// Proves claims on the sessions of one network.
 ///
 /// A *core* is some prohibitions that suffice for a claim. Sessions with different rules usually share one, such as a `deny` rule,
-/// and then need no proof of their own. Versions share the other proofs.
+/// and then need no proof of their own. Versions share the other results, whether they are proofs or not.
 pub struct ClaimProver<'a> {
     claims: &'a Claims,
     layout: Layout<'a>,
     /// Of all that a proof reads besides its condition.
     layout_key: Fingerprint,
-    results: HashMap<(usize, ClaimQuery), ClaimResult>,
     /// For each claim.
     cores: HashMap<usize, Vec<ClaimQuery>>,
 }
@@ -52,33 +54,61 @@ impl<'a> ClaimProver<'a> {
     /// `program` is the result of [`Claims::build_query_program`].
     pub fn new(claims: &'a Claims, program: &'a Program) -> Self {
         let layout = Layout::new(program, &claims.policy.algebra);
+        // The key of a condition has the texts of its symbols. Other communities cannot affect a proof, so an edit may add some.
         let mut state = DefaultHasher::new();
-        layout.hash_declarations(&mut state);
-        let layout_key = compute_fingerprint(&(state.finish(), &program.symbols));
-        Self { claims, layout, layout_key, results: HashMap::default(), cores: HashMap::default() }
+        let has_other_symbols =
+            program.components.iter().any(|own| own.kind.has_symbols() && !own.kind.is_unranked_communities());
+        if has_other_symbols {
+            layout.hash_declarations(&mut state);
+        }
+        let kinds = program.components.iter().map(|component| (&component.kind, component.absent)).collect_vec();
+        let layout_key = compute_fingerprint(&(state.finish(), kinds, has_other_symbols.then_some(&program.symbols)));
+        Self { claims, layout, layout_key, cores: HashMap::default() }
     }
 
-    /// Decides the claim at `index` on the session whose context `create_context` returns for a prefix.
-    pub fn decide_claim<C: Context>(&mut self, index: usize, create_context: impl Fn(IpNet) -> C) -> ClaimResult {
+    /// Whether the claim at `index` is proved on the session of `context`.
+    pub fn is_proved(&mut self, index: usize, context: &impl Context) -> bool {
         let build_query = |reads_actions| {
-            let query = self.claims.build_query(index, &create_context(IpNet::default()), reads_actions);
+            let query = self.claims.build_query(index, context, reads_actions);
             (!self.has_core(index, &query)).then_some(query)
         };
-        let Some(query) = build_query(false).and_then(|_| build_query(true)) else { return ClaimResult::Holds };
-        let key = (index, query);
-        if let Some(result) = self.results.get(&key) {
-            return result.clone();
-        }
-        let is_confirmed = |prefix, route: &Weight| self.claims.is_contradicted(index, route, &create_context(prefix));
-        let result = self.decide_query(&key.1, is_confirmed);
-        if result == ClaimResult::Holds
-            && key.1.prohibitions.len() <= MAX_CORE_SEARCH_LENGTH
+        let Some(query) = build_query(false).and_then(|_| build_query(true)) else { return true };
+        let is_proved = self.is_empty(&self.claims.build_condition(&query));
+        if is_proved
+            && query.prohibitions.len() <= MAX_CORE_SEARCH_LENGTH
             && self.cores.get(&index).map_or(0, Vec::len) < MAX_CORE_COUNT
         {
-            let core = self.find_core(key.1.clone());
+            let core = self.find_core(query);
             self.cores.entry(index).or_default().push(core);
         }
-        self.results.entry(key).or_insert(result).clone()
+        is_proved
+    }
+
+    /// Returns a route, before extension, that contradicts the claim at `index` on the reference evaluator. `create_context`
+    /// returns the context of the session for a prefix.
+    pub fn find_counterexample<C: Context>(
+        &self,
+        index: usize,
+        create_context: impl Fn(IpNet) -> C,
+    ) -> Option<(IpNet, Weight)> {
+        let query = self.claims.build_query(index, &create_context(DEFAULT_PREFIX), true);
+        let condition = self.claims.build_condition(&query);
+        let open_cases = self
+            .list_batches(&condition)
+            .map_while(|batch| batch)
+            .filter(|batch| !self.is_batch_empty(batch))
+            .flatten();
+        open_cases.filter(|(_, case)| !self.is_empty(case)).take(MAX_WITNESS_COUNT).find_map(|(prefix, case)| {
+            let mut solution = self.solve_condition(&case, |budget, encoder, goal| {
+                budget
+                    .solve_simply(encoder, goal)
+                    .filter(|&is_solved| is_solved)
+                    .and_then(|_| encoder.decode_solution())
+            })?;
+            let read_end = |operand| solution.attributes.get(&operand).copied().unwrap_or(ABSENT);
+            let route = self.claims.complete_route(&query, solution.weights.swap_remove(0), read_end);
+            self.claims.is_contradicted(index, &route, &create_context(prefix)).then_some((prefix, route))
+        })
     }
 
     /// Whether `query` prohibits what it claims, or has all prohibitions of a core.
@@ -96,49 +126,67 @@ impl<'a> ClaimProver<'a> {
     fn find_core(&self, mut query: ClaimQuery) -> ClaimQuery {
         for index in (0..query.prohibitions.len()).rev() {
             let prohibition = query.prohibitions.remove(index);
-            if self.decide_query(&query, |_, _| true) != ClaimResult::Holds {
+            if !self.is_empty(&self.claims.build_condition(&query)) {
                 query.prohibitions.insert(index, prohibition);
             }
         }
         query
     }
 
-    fn decide_query(&self, query: &ClaimQuery, is_confirmed: impl Fn(IpNet, &Weight) -> bool) -> ClaimResult {
-        let (condition, mut result) = (self.claims.build_condition(query), ClaimResult::Holds);
-        if condition != Condition::Constant(false) {
-            get_or_try_compute(&(self.layout_key, condition.compute_content_key(self.layout.program)), || {
-                result = self.solve_query((query, &condition), is_confirmed);
-                (result == ClaimResult::Holds).then_some(EmptyQuery)
-            });
+    /// Whether it is proved that no route satisfies `condition`.
+    fn is_empty(&self, condition: &Condition) -> bool {
+        if let Condition::Constant(holds) = condition {
+            return !holds;
         }
-        result
+        let program = self.layout.program;
+        let compute = || {
+            IsEmpty(if condition.list_prefix_lists().is_empty() {
+                self.solve_condition(condition, |budget, encoder, goal| budget.solve_goal(encoder, goal)) == Some(false)
+            } else {
+                // A proof that needs no entry of a VRP table is faster, and survives its refresh.
+                condition.relax_vrp_tests(program).is_some_and(|relaxed| self.is_empty(&relaxed))
+                    || self.list_batches(condition).all(|batch| batch.is_some_and(|batch| self.is_batch_empty(&batch)))
+            })
+        };
+        get_or_compute(&(self.layout_key, condition.compute_content_key(program)), compute).0
     }
 
-    fn solve_query(
-        &self,
-        (query, condition): (&ClaimQuery, &Condition),
-        is_confirmed: impl Fn(IpNet, &Weight) -> bool,
-    ) -> ClaimResult {
+    fn is_batch_empty(&self, batch: &[(IpNet, Condition)]) -> bool {
+        self.is_empty(&Condition::disjoin(batch.iter().map(|(_, case)| case.clone())))
+    }
+
+    /// Yields each distinct case of `condition` for a fixed prefix, with one such prefix, in batches of growing size. `None` means
+    /// that there are too many prefixes.
+    fn list_batches(&self, condition: &Condition) -> impl Iterator<Item = Option<Vec<(IpNet, Condition)>>> {
+        let (program, ids) = (self.layout.program, condition.list_prefix_lists());
+        let required_lists = ids.iter().filter(|&&id| condition.requires_list(id)).map(|&id| &program.prefix_lists[id]);
+        let region = required_lists.min_by_key(|list| (list.is_vrp_table(), list.ranges().len()));
+        let mut prefixes =
+            list_class_members_within(ids.iter().map(|&id| &program.prefix_lists[id]).collect(), region).enumerate();
+        let (mut known_cases, mut size) = (foldhash::HashSet::from_iter([Condition::Constant(false)]), 1);
+        std::iter::from_fn(move || {
+            let mut batch = Vec::new();
+            while batch.len() < size
+                && let Some((count, prefix)) = prefixes.next()
+            {
+                poll_cancellation();
+                if count >= MAX_PREFIX_COUNT {
+                    return Some(None);
+                }
+                let case = condition.fix_prefix(program, prefix);
+                batch.extend(known_cases.insert(case.clone()).then_some((prefix, case)));
+            }
+            size = MAX_BATCH_SIZE.min(2 * size);
+            (!batch.is_empty()).then_some(Some(batch))
+        })
+    }
+
+    /// Encodes `condition`, which reads no list, and returns the result of `solve` for its bit.
+    fn solve_condition<T>(&self, condition: &Condition, solve: impl FnOnce(&mut Budget, &mut Encoder, Bit) -> T) -> T {
         let (layout, mut budget) = (self.layout.with_condition_probes([condition]), Budget(WORK_LIMIT));
         let mut encoder = Encoder::new(&layout, 0..layout.program.components.len(), budget.create_circuit());
         let goal = encoder.encode_test_of_route(condition);
         encoder.require_pattern_inclusions();
-        loop {
-            match budget.solve_simply(&mut encoder, goal) {
-                Some(true) => {}
-                Some(false) => return ClaimResult::Holds,
-                None => return ClaimResult::Unknown,
-            }
-            if let Some(mut solution) = encoder.decode_solution() {
-                let read_end = |operand| solution.attributes.get(&operand).copied().unwrap_or(ABSENT);
-                let route = self.claims.complete_route(query, solution.weights.swap_remove(0), read_end);
-                if is_confirmed(solution.prefix, &route) {
-                    return ClaimResult::Fails(solution.prefix, route);
-                }
-            }
-            if !encoder.refine_abstraction() {
-                return ClaimResult::Unknown;
-            }
-        }
+        solve(&mut budget, &mut encoder, goal)
     }
 }

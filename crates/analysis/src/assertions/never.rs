@@ -6,14 +6,16 @@ use crate::error::{AnalysisError, Result};
 use crate::gate::{StateFinding, Subject};
 use crate::scenario::PolicyVersion;
 use foldhash::HashSet;
+use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::Model;
-use metaroute_network::{ArcContext, ArcId, Network, RouterId};
-use metaroute_policy::{Claims, Direction, Sources, poll_cancellation};
-use metaroute_prover::{ClaimProver, ClaimResult};
+use metaroute_network::{ArcContext, ArcId, Bindings, Network, RouterId};
+use metaroute_policy::{Claims, Direction, Program, Sources, poll_cancellation};
+use metaroute_prover::ClaimProver;
 use metaroute_report::abbreviate_text;
 use metaroute_selector::{RouterSelector, RouterTable, select_routers};
 use serde::{Deserialize, Serialize};
+use std::rc::Rc;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Claim {
@@ -34,8 +36,59 @@ struct Sessions {
     count: usize,
     /// Those on which the condition is false whatever the route.
     vacuous_count: usize,
-    /// The names of the sender and the receiver, and what can cross the session.
-    violations: Vec<([String; 2], String)>,
+    violations: Vec<Violation>,
+}
+
+/// Claims that have been compiled together, on one network.
+struct BoundClaims {
+    compiled: Claims,
+    network: Network,
+    bindings: Bindings,
+    query_program: Program,
+}
+
+/// A session on which the claim at `index` of `claims` is not proved.
+struct Violation {
+    claims: Rc<BoundClaims>,
+    index: usize,
+    arc: ArcId,
+}
+
+impl BoundClaims {
+    fn create_context(&self, arc: ArcId, prefix: IpNet) -> ArcContext<'_> {
+        ArcContext {
+            program: &self.compiled.policy.program,
+            network: &self.network,
+            bindings: &self.bindings,
+            arc,
+            prefix,
+        }
+    }
+}
+
+impl Violation {
+    /// Returns the names of the sender and the receiver.
+    fn get_ends(&self) -> [&str; 2] {
+        let network = &self.claims.network;
+        [network.get_sender(self.arc), network.get_receiver(self.arc)].map(|router| network.get_router_name(router))
+    }
+
+    /// Searches for a route that crosses the session in `direction`. That costs more than to find that there is no proof.
+    fn describe_route(&self, direction: Direction) -> String {
+        let (BoundClaims { compiled, bindings, query_program, .. }, [sender, receiver]) =
+            (&*self.claims, self.get_ends());
+        let create_context = |prefix| self.claims.create_context(self.arc, prefix);
+        let Some((prefix, route)) =
+            ClaimProver::new(compiled, query_program).find_counterexample(self.index, create_context)
+        else {
+            return format!("no proof was found for the routes from {sender} to {receiver}");
+        };
+        let route = compiled.format_route(direction, &route, bindings.symbols());
+        match direction {
+            Direction::Receive => format!("{sender} sends {prefix} {route}, and {receiver} accepts it"),
+            Direction::Send => format!("{sender} has {prefix} {route}, and sends it to {receiver}"),
+        }
+    }
 }
 
 impl Claim {
@@ -72,14 +125,14 @@ impl Claim {
             Err(error) => return AssertionResult { warning: Some(error), is_partial: true, ..result },
         };
         let old: HashSet<_> =
-            base.into_iter().flatten().flat_map(|base| &base.violations).map(|(ends, _)| ends).collect();
-        let (preexisting, new): (Vec<_>, Vec<_>) = violations.iter().partition(|(ends, _)| old.contains(ends));
+            base.into_iter().flatten().flat_map(|base| &base.violations).map(Violation::get_ends).collect();
+        let (preexisting, new): (Vec<_>, Vec<_>) = violations.iter().partition(|own| old.contains(&own.get_ends()));
         AssertionResult {
             holds: violations.is_empty(),
             phase: (!violations.is_empty()).then_some(0),
             violation_count: violations.len() as u64,
             preexisting_count: preexisting.len() as u64,
-            announcement: new.first().or(preexisting.first()).map(|(_, description)| description.clone()),
+            announcement: new.first().or(preexisting.first()).map(|violation| violation.describe_route(self.direction)),
             warning: (count == vacuous_count).then(|| match count {
                 0 => "it selects no session with an external router".to_owned(),
                 _ => "its condition is false on every session, so it tests no rule".to_owned(),
@@ -126,7 +179,7 @@ fn decide_version(
     state: (&Model, &RouterTable),
 ) -> Vec<Outcome> {
     let decide_group = |(group, compiled): (&[Claim], Result<Claims, String>)| {
-        let outcomes = compiled.and_then(|compiled| decide_group(group, &compiled, routers, state));
+        let outcomes = compiled.and_then(|compiled| decide_group(group, compiled, routers, state));
         outcomes.unwrap_or_else(|error| group.iter().map(|_| Err(error.clone())).collect())
     };
     compile_groups(claims, sources).into_iter().flat_map(decide_group).collect()
@@ -135,18 +188,19 @@ fn decide_version(
 /// Sessions that are down count too, so that no failure or repair changes an outcome.
 fn decide_group(
     claims: &[Claim],
-    compiled: &Claims,
+    compiled: Claims,
     routers: Option<&HashSet<RouterId>>,
     (model, table): (&Model, &RouterTable),
 ) -> Result<Vec<Outcome>, String> {
     let (network, program): (&Network, _) = (table.network, &*compiled.policy.program);
     let bindings = network.bind_declarations(program, Some((model.declarations(), model.bindings())));
-    let bindings = &bindings.map_err(|error| error.to_string())?.without_overlay();
+    let bindings = bindings.map_err(|error| error.to_string())?.without_overlay();
     let query_program = compiled.build_query_program(bindings.symbols());
-    let mut prover = ClaimProver::new(compiled, &query_program);
-    let create_context = |arc, prefix| ArcContext { program, network, bindings, arc, prefix };
+    let bound = Rc::new(BoundClaims { compiled, network: network.clone(), bindings, query_program });
+    let (compiled, create_context) = (&bound.compiled, |arc| bound.create_context(arc, Default::default()));
+    let mut prover = ClaimProver::new(compiled, &bound.query_program);
     let arcs = Direction::ALL.map(|direction| {
-        let is_session = |&arc: &ArcId| compiled.is_session(direction, &create_context(arc, Default::default()));
+        let is_session = |&arc: &ArcId| compiled.is_session(direction, &create_context(arc));
         network.list_arcs().filter(is_session).collect_vec()
     });
     let decide_claim = |(index, claim): (usize, &Claim)| {
@@ -159,24 +213,11 @@ fn decide_group(
                 continue;
             }
             sessions.count += 1;
-            if compiled.is_vacuous(index, &create_context(arc, Default::default())) {
+            if compiled.is_vacuous(index, &create_context(arc)) {
                 sessions.vacuous_count += 1;
-                continue;
+            } else if !prover.is_proved(index, &create_context(arc)) {
+                sessions.violations.push(Violation { claims: bound.clone(), index, arc });
             }
-            let [sender, receiver] = ends.map(|router| network.get_router_name(router));
-            let description = match (prover.decide_claim(index, |prefix| create_context(arc, prefix)), claim.direction)
-            {
-                (ClaimResult::Holds, _) => continue,
-                (ClaimResult::Unknown, _) => format!("no proof was found for the routes from {sender} to {receiver}"),
-                (ClaimResult::Fails(prefix, route), direction) => {
-                    let route = compiled.format_route(direction, &route, bindings.symbols());
-                    match direction {
-                        Direction::Receive => format!("{sender} sends {prefix} {route}, and {receiver} accepts it"),
-                        Direction::Send => format!("{sender} has {prefix} {route}, and sends it to {receiver}"),
-                    }
-                }
-            };
-            sessions.violations.push(([sender, receiver].map(str::to_owned), description));
         }
         Ok(sessions)
     };
