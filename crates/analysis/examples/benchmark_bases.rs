@@ -45,7 +45,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let create_dry_run = |base: &Arc<Sources>| {
         let (base, assertions, (events, overrides)) = (Some(base.clone()), assertions.clone(), Default::default());
-        Task::DryRun { version: 2, base, events, assertions, overrides, sweep: None }
+        Task::DryRun { skips_inventory: false, version: 2, base, events, assertions, overrides, sweep: None }
     };
     let update_bases = |state: &NetworkState, policy| {
         let (warm_up, audit) = (Task::WarmUp { assertions: assertions.clone() }, assertions.clone());

@@ -34,6 +34,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let create_dry_run = |base: Option<&Arc<Sources>>, assertions| {
         let assertions = Assertions::parse("assertions", assertions).expect("the assertions are valid");
         Task::DryRun {
+            skips_inventory: false,
             version: 2,
             sweep: None,
             base: base.cloned(),

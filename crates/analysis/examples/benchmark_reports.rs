@@ -44,7 +44,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         };
         let (events, overrides) = Default::default();
         let (base, assertions, sweep) = (Some(base.clone()), assertions.clone(), sweep.clone());
-        let job = Job { policy, task: Task::DryRun { version: 2, base, events, assertions, overrides, sweep } };
+        let job = Job {
+            policy,
+            task: Task::DryRun { skips_inventory: false, version: 2, base, events, assertions, overrides, sweep },
+        };
         let start = read_cpu_milliseconds()?;
         let (output, timings) = Timings::record(|| {
             executor.run_slices(&state, &network, &job, (&slices, Retention::Shared), &Progress::default())

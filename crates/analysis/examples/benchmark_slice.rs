@@ -27,6 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let base = Arc::new(Sources::load(Path::new(policies.first().ok_or("expected BASE")?))?);
     let task = Task::DryRun {
         version: 2,
+        skips_inventory: false,
         sweep: (!kinds.is_empty()).then(|| SweepQuery { kinds, ..Default::default() }),
         base: Some(base.clone()),
         events: EventScript::default(),

@@ -1,7 +1,7 @@
 //! Keeps converged bases between dry runs.
 
 use crate::cache::lock_computation;
-use crate::derivation::{derive_simulation, is_model_of, is_simulation_of};
+use crate::derivation::{is_model_of, is_simulation_of, switch_simulation};
 use crate::error::Result;
 use crate::slice::list_base_destinations;
 use crate::{Base, BaseVersion, ModelCache, SliceSet};
@@ -98,7 +98,7 @@ impl BaseCache {
         let model =
             self.models.load_model(policy, network, same_model.as_ref().or(nearest.as_ref()).map(Entry::model))?;
         let previous = nearest.as_ref().map(|entry| &entry.base.simulation);
-        let base = derive_base(nearest.as_ref(), derive_simulation(previous, model, &destinations, progress).0);
+        let base = derive_base(nearest.as_ref(), switch_simulation(previous, None, model, &destinations, progress).0);
         poll_cancellation();
         // Another inventory divides the destinations differently, so the next verdict could not use its base.
         if network.shares_state_with(changed_network) {
@@ -150,6 +150,16 @@ impl BaseCache {
         };
         let entries = self.list_entries().into_iter().filter(is_match);
         Some(entries.max_by_key(|entry| entry.has_events == has_events)?.base.simulation)
+    }
+
+    /// Whether the cached base of `slices` has the policy of `model`, and later announcements or withdrawals.
+    pub(crate) fn has_later_base(&self, model: &Model, slices: &SliceSet) -> bool {
+        self.lock_entries().iter().any(|entry| {
+            let has_events = model.network().has_events_in_force();
+            (entry.slices == *slices && entry.has_events == has_events && !entry.is_proposal)
+                && entry.has_policy(model.compiled_policy())
+                && entry.model().network().count_route_events_since(model.network()) > Some(0)
+        })
     }
 
     /// Whether a cached base shows that `policy` fits `network`.

@@ -29,22 +29,33 @@ pub(crate) fn derive_simulation(
     destinations: &[DestinationId],
     progress: &Progress,
 ) -> (Simulation, Totals) {
-    derive_simulation_beside(previous, None, model, destinations, progress)
+    derive_by(previous, (model, destinations), progress, |old, model| old.apply_model(model, destinations, progress))
 }
 
-/// As [`derive_simulation`]. See [`Simulation::apply_model_beside`] for `sibling`.
-pub(crate) fn derive_simulation_beside(
+/// As [`derive_simulation`], by [`Simulation::switch_model`].
+pub(crate) fn switch_simulation(
     previous: Option<&Simulation>,
     sibling: Option<&Simulation>,
     model: Arc<Model>,
     destinations: &[DestinationId],
     progress: &Progress,
 ) -> (Simulation, Totals) {
+    derive_by(previous, (model, destinations), progress, |old, model| {
+        old.switch_model(sibling, model, destinations, progress)
+    })
+}
+
+fn derive_by(
+    previous: Option<&Simulation>,
+    (model, destinations): (Arc<Model>, &[DestinationId]),
+    progress: &Progress,
+    run_transition: impl FnOnce(&Simulation, Arc<Model>) -> Simulation,
+) -> (Simulation, Totals) {
     let simulation = match previous {
         Some(previous) if is_simulation_of(previous, model.compiled_policy(), model.network(), destinations) => {
             return (previous.clone(), Totals { route_change_count: 0, ..previous.totals().clone() });
         }
-        Some(previous) => previous.apply_model_beside(sibling, model, destinations, progress),
+        Some(previous) => run_transition(previous, model),
         None => Simulation::converge(model, destinations, progress),
     };
     let totals = simulation.totals().clone();

@@ -107,7 +107,7 @@ impl Executor {
             self.load_model(state, &job.policy, base)
         })?;
         let output = match &job.task {
-            Task::DryRun { version, base, events, assertions, overrides, sweep } => {
+            Task::DryRun { version, base, events, assertions, overrides, sweep, skips_inventory } => {
                 // A cached model may hold an older copy of the same network.
                 let network =
                     if base_network.shares_state_with(&state.network) { model.network() } else { base_network };
@@ -115,7 +115,11 @@ impl Executor {
                 let base = base.map(|policy| BaseVersion { policy, network: network.clone() });
                 let version = *version;
                 let dry_run = DryRun { model, version, base, events, assertions, overrides, progress, on_phase: &drop };
-                TaskOutput::DryRun(self.run_dry_run(&dry_run, sweep.as_ref(), (slices, retention))?)
+                TaskOutput::DryRun(self.run_dry_run(
+                    &dry_run,
+                    (sweep.as_ref(), *skips_inventory),
+                    (slices, retention),
+                )?)
             }
             Task::Audit { version, assertions } => {
                 let (base, (events, overrides)) = (self.load_base(&model, slices, progress)?, &Default::default());
@@ -127,10 +131,13 @@ impl Executor {
             Task::WarmUp { assertions } => {
                 let (base, (events, overrides)) = (Some(BaseVersion::from(&*model)), &Default::default());
                 let run = DryRun { model, version: 0, base, events, assertions, overrides, progress, on_phase: &drop };
-                self.run_dry_run(&run, None, (slices, retention))?;
                 let shares = slices.list_shares();
-                for share in shares.iter().filter(|_| (2..=MAX_SHARE_BASE_COUNT).contains(&shares.len())) {
-                    self.run_dry_run(&run, None, (share, Retention::Shared))?;
+                let shares = if (2..=MAX_SHARE_BASE_COUNT).contains(&shares.len()) { &shares[..] } else { &[] };
+                let parts =
+                    [(slices, retention)].into_iter().chain(shares.iter().map(|share| (share, Retention::Shared)));
+                // Verdicts have newer events than the running network.
+                for part in parts.filter(|(slices, _)| !self.bases.has_later_base(&run.model, slices)) {
+                    self.run_dry_run(&run, (None, false), part)?;
                 }
                 TaskOutput::Empty
             }
@@ -196,7 +203,7 @@ impl Executor {
     fn run_dry_run(
         &self,
         dry_run: &DryRun,
-        sweep: Option<&SweepQuery>,
+        (sweep, skips_inventory): (Option<&SweepQuery>, bool),
         (slices, retention): (&SliceSet, Retention),
     ) -> Result<DryRunOutput> {
         let destinations = self.inventory_layout.list_destinations(dry_run.model.network(), slices);
@@ -205,7 +212,8 @@ impl Executor {
             self.bases.accept_proposals(&base.policy);
         }
         let sweep = sweep.map(|query| self.sweep_change(dry_run, query, slices, &destinations)).transpose()?;
-        let (mut output, simulation, without_events) = dry_run.run_slices(slices, destinations, &self.bases)?;
+        let (mut output, simulation, without_events) =
+            dry_run.run_slices((slices, destinations), &self.bases, skips_inventory)?;
         match retention {
             Retention::Shared => {}
             Retention::Proposal => without_events

@@ -43,6 +43,8 @@ pub enum Task {
         overrides: Overrides,
         /// The failures to compare with `base`, with the events in force.
         sweep: Option<SweepQuery>,
+        /// Whether to omit the comparison with no events, because an earlier dry run has made it.
+        skips_inventory: bool,
     },
     /// Lists the candidates of one route.
     Explain(ExplainQuery),

@@ -26,8 +26,12 @@ impl PathEvaluator {
 
     /// It shares the columns that `base` declares in the same way.
     pub(crate) fn bind(policy: Arc<Policy>, network: &Network, base: Option<&Self>) -> Result<Self> {
-        let base = base.filter(|base| base.network.shares_attributes_with(network));
-        let bindings = network.rebind(&policy.program, base.map(|base| (&*base.policy.program, &base.bindings)));
+        let base = base.and_then(|Self { policy, network: old, bindings, .. }| {
+            let same_bindings = old.shares_attributes_with(network).then(|| bindings.clone());
+            let update_bindings = || network.update_origin_bindings(&policy.program, (old, bindings));
+            Some((&*policy.program, same_bindings.or_else(update_bindings)?))
+        });
+        let bindings = network.rebind(&policy.program, base.as_ref().map(|(program, bindings)| (*program, bindings)));
         Ok(Self::from_bindings(policy, network, bindings.map_err(AnalysisError::from_input)?))
     }
 

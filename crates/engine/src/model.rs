@@ -191,13 +191,17 @@ impl Model {
 impl BoundPolicy {
     fn new(policy: Arc<CompiledPolicy>, network: Network, base: Option<&Self>) -> Result<Self, NetworkError> {
         let base_bindings = base.map(|base| &*base.bindings);
+        let inherited = base.filter(|base| base.policy.shares_declarations_with(&policy)).and_then(|base| {
+            let update_bindings =
+                || network.update_origin_bindings(policy.declarations(), (&base.network, &base.bindings));
+            let same_bindings = base.network.shares_attributes_with(&network).then(|| base.bindings.clone());
+            Some((base, same_bindings.or_else(|| update_bindings().map(Arc::new))?))
+        });
         let base = base.filter(|base| base.network.shares_attributes_with(&network));
-        let (bindings, translator) = match base {
-            Some(base) if Arc::ptr_eq(&base.policy, &policy) => (base.bindings.clone(), base.translator.clone()),
-            Some(base) if base.policy.shares_declarations_with(&policy) => {
-                (base.bindings.clone(), base.translator.replace_rules(&policy).into())
-            }
-            _ => {
+        let (bindings, translator) = match inherited {
+            Some((base, bindings)) if Arc::ptr_eq(&base.policy, &policy) => (bindings, base.translator.clone()),
+            Some((base, bindings)) => (bindings, base.translator.replace_rules(&policy).into()),
+            None => {
                 let base = base.map(|base| (base.policy.declarations(), &*base.bindings));
                 let bindings = network.bind_declarations(policy.declarations(), base)?;
                 let translator = Translator::from_compiled(&policy, bindings.symbols());
@@ -243,12 +247,12 @@ impl BoundPolicy {
         (0..self.policy.declarations().components.len()).map(originate_register).collect()
     }
 
-    /// Whether the originations and their attributes are known to be the same.
+    /// Whether equal originations are known to have the same attributes in both.
     pub(crate) fn has_same_origin_values(&self, other: &Self) -> bool {
         self.policy.has_normal_symbols()
             && other.policy.has_normal_symbols()
-            && (self.network.shares_originations_with(&other.network)
-                || self.network.shares_attributes_with(&other.network))
+            && self.network.shares_origin_ids_with(&other.network)
+            && self.network.shares_inventory_with(&other.network)
             && self.list_suppressions(true).eq(other.list_suppressions(true))
     }
 
@@ -317,7 +321,7 @@ impl<'a> Change<'a> {
     ) -> Self {
         let has_same_arc_values = old.bound.policy.has_normal_symbols()
             && new.policy.has_normal_symbols()
-            && old.network().shares_attributes_with(&new.network)
+            && old.network().shares_link_attributes_with(&new.network)
             && old.bindings().has_same_derived_values(&new.bindings)
             && old.bound.list_suppressions(false).eq(new.list_suppressions(false));
         Self { old, new, translation, programs, has_same_arc_values, changed_inputs: OnceLock::new() }

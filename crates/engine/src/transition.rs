@@ -25,22 +25,33 @@ impl Simulation {
     /// After events alone, the routes change as the protocol runs. Otherwise the change is a *rollout*, in which each
     /// route switches once to its final selection.
     pub fn apply_model(&self, model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
-        self.apply_model_beside(None, model, destinations, progress)
+        let is_rollout = self.model().compiled_policy() != model.compiled_policy()
+            || !self.model().network().shares_inventory_with(model.network());
+        self.run_transition((is_rollout, None), model, destinations, progress)
     }
 
-    /// As [`Self::apply_model`]. `sibling` has the policy and the inventory of `model`, with other events. A rollout takes its
-    /// table for each class that those do not affect, instead of computing it again.
-    pub fn apply_model_beside(
+    /// As [`Self::apply_model`], but events count as a rollout too, so no class costs much more than from empty tables.
+    /// `sibling` has the policy and the inventory of `model`, with other events. Its table is taken for each class that those
+    /// do not affect.
+    pub fn switch_model(
         &self,
         sibling: Option<&Self>,
         model: Arc<Model>,
         destinations: &[DestinationId],
         progress: &Progress,
     ) -> Self {
+        self.run_transition((true, sibling), model, destinations, progress)
+    }
+
+    fn run_transition(
+        &self,
+        (is_rollout, sibling): (bool, Option<&Self>),
+        model: Arc<Model>,
+        destinations: &[DestinationId],
+        progress: &Progress,
+    ) -> Self {
         let old_model = self.model();
         let translation = Translation::new(old_model.network(), model.network());
-        let has_same_policy = old_model.compiled_policy() == model.compiled_policy();
-        let is_rollout = !has_same_policy || !old_model.network().shares_inventory_with(model.network());
         let graph = self.derive_graph(&model, &translation);
         let find_old_class = |destination| self.get_class(translation.find_old_destination(destination)?);
         let classes = Classes::derive(&model, &graph, destinations, old_model, &self.classes, find_old_class);
@@ -53,8 +64,7 @@ impl Simulation {
             self.tables.par_iter().map(|table| translation.translate_table(table, &graph.format)).collect();
         let find_old_table = |destination| Some(&old_tables[find_old_class(destination)?.index()]);
         let run = ParallelRun::new(&model, &graph, &classes, progress);
-        let results =
-            sibling.filter(|_| is_rollout).and_then(|sibling| sibling.find_valid_tables(&model, &representatives));
+        let results = sibling.and_then(|sibling| sibling.find_valid_tables(&model, &representatives));
         let mut results = results.unwrap_or_else(|| vec![None; classes.len()]);
         if let Some(difference) = &difference {
             let budgets = BUDGET_DIVISORS.map(|divisor| Some(MIN_BUDGET.max(arc_count as u64 / divisor)));
@@ -101,14 +111,21 @@ impl Simulation {
             && own.may_discard() == model.may_discard();
         is_sibling.then_some(())?;
         let translation = Translation::new(own.network(), model.network());
-        let difference = Difference::new(own, model, &translation, destinations)?;
-        let find_table = |(class, &destination): (ClassId, &DestinationId)| {
+        // Other originations rarely have the same weights, and finding out is slow.
+        let has_same_ids = own.network().shares_origin_ids_with(model.network());
+        let is_candidate =
+            |&id: &DestinationId| !has_same_ids || model.network().has_same_origin_set(own.network(), id);
+        let candidates = destinations.iter().copied().filter(is_candidate).collect_vec();
+        let difference = Difference::new(own, model, &translation, &candidates)?;
+        let mut class_ids = (0..).map(ClassId);
+        let find_table = |&destination: &DestinationId| {
+            let class = is_candidate(&destination).then(|| class_ids.next())??;
             let table = &self.tables[self.get_class(translation.find_old_destination(destination)?)?.index()];
             let is_changed =
                 !difference.get_changed_origins(class).is_empty() || difference.has_changed_arc(class, Some(table));
             (!is_changed && table.findings.violations.is_empty()).then(|| (table.clone(), 0))
         };
-        Some((0..).map(ClassId).zip(destinations).map(find_table).collect())
+        Some(destinations.iter().map(find_table).collect())
     }
 
     /// Returns the graph of `model`. It keeps the schedule unless the registers or many routers differ.

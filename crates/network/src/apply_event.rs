@@ -7,6 +7,7 @@ use crate::{
 };
 use ipnet::IpNet;
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 impl Network {
     /// Applies `event`. After an error the network is unchanged. [`Self::bind`] checks values against declarations.
@@ -18,10 +19,10 @@ impl Network {
             Event::RouterCrash { router } => self.set_router_crashed(router, true),
             Event::RouterRestart { router } => self.set_router_crashed(router, false),
             Event::Withdraw { prefix, router } => {
-                self.edit_originations(*prefix, |network| network.withdraw_prefix(*prefix, router.as_deref()))
+                self.edit_originations(event, *prefix, |network| network.withdraw_prefix(*prefix, router.as_deref()))
             }
             Event::Announce { prefix, router, attributes } => {
-                self.edit_originations(*prefix, |network| network.announce_prefix(*prefix, router, attributes))
+                self.edit_originations(event, *prefix, |network| network.announce_prefix(*prefix, router, attributes))
             }
             Event::Isolate { attribute, values } => self.isolate_routers(event, attribute, values),
             Event::Heal => {
@@ -87,9 +88,10 @@ impl Network {
         Ok(())
     }
 
-    /// Runs `edit`, which changes only `prefix`, and keeps the count of the events in force.
+    /// Runs `edit`, which applies `event` to `prefix`, and updates the `OriginEdits`.
     fn edit_originations(
         &mut self,
+        event: &Event,
         prefix: IpNet,
         edit: impl FnOnce(&mut Self) -> Result<(), Problem>,
     ) -> Result<(), Problem> {
@@ -98,7 +100,11 @@ impl Network {
         let destination = existing.unwrap_or(DestinationId::from_index(self.destination_count()));
         edit(self)?;
         let count = self.count_route_events() + self.count_destination_events(destination) - old_count;
-        self.origins.make_mut().event_count = count;
+        let edits = &mut self.origins.make_mut().edits;
+        edits.event_count = count;
+        edits
+            .event_hashes
+            .push(BuildHasherDefault::<DefaultHasher>::new().hash_one((edits.event_hashes.last(), event)));
         Ok(())
     }
 
@@ -111,7 +117,7 @@ impl Network {
         let remaining = match router {
             Some(router) => self.list_other_originations(destination, self.routers.require_router(router)?),
             None => {
-                self.origins.make_mut().full_withdrawals.insert(destination);
+                self.origins.make_mut().edits.full_withdrawals.insert(destination);
                 Vec::new()
             }
         };

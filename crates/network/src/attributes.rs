@@ -40,6 +40,13 @@ pub(crate) struct Attributes {
     pub(crate) warnings: Vec<String>,
 }
 
+impl PartialEq for Attributes {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.columns, &self.cells, &self.profiles, &self.lines)
+            == (&other.columns, &other.cells, &other.profiles, &other.lines)
+    }
+}
+
 impl Attributes {
     pub(crate) fn new(file: &CsvFile, columns: Vec<String>) -> Self {
         let (cells, profiles, lines, buffer) = Default::default();
@@ -105,11 +112,6 @@ impl Attributes {
     /// Returns the text of a cell, or `None` if it is empty or the column does not exist.
     pub(crate) fn find_text(&self, profile: ProfileId, column: &str) -> Option<&str> {
         Some(self.get_text(profile, self.find_column(column)?)).filter(|text| !text.is_empty())
-    }
-
-    /// Whether each profile of `other` has the same cells here.
-    pub(crate) fn starts_with(&self, other: &Self) -> bool {
-        self.cells.starts_with(&other.cells) && self.profiles.starts_with(&other.profiles)
     }
 
     /// Returns the id in `other` of each cell.

@@ -10,15 +10,17 @@ use metaroute_policy::{
     ABSENT, Attribute, AttributeId, AttributeSource, Dependency, DependencyKind, Diagnostic, Domain, Program, Scope,
     Value,
 };
-use std::{borrow::Cow, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 /// The result of [`Network::bind`]. Every value fits its declaration.
 #[derive(Clone, Debug)]
 pub struct Bindings {
     /// For each attribute, its value at each arc, router or origin profile.
     pub(crate) values: Vec<Arc<[Value]>>,
+    /// For some origin attributes: an earlier column that has the same set of values.
+    pub(crate) origin_value_sets: BTreeMap<AttributeId, Arc<[Value]>>,
     symbols: Arc<[String]>,
-    profile_count: usize,
+    pub(crate) profile_count: usize,
     warnings: Vec<Diagnostic>,
     pub(crate) closed_sessions: Vec<ClosedSession>,
     pub(crate) overlay: Option<BoundOverlay>,
@@ -54,6 +56,12 @@ impl Bindings {
     /// Returns the value of an attribute at each arc, router or origin profile.
     pub fn get_column(&self, attribute: AttributeId) -> &[Value] {
         &self.values[attribute]
+    }
+
+    /// As [`Self::get_column`], but the values of an origin attribute have any order. They then keep their address for as
+    /// long as [`Network::update_origin_bindings`] adds or removes none.
+    pub fn get_value_set(&self, attribute: AttributeId) -> &[Value] {
+        self.origin_value_sets.get(&attribute).unwrap_or(&self.values[attribute])
     }
 
     /// Returns an exclusive upper bound of [`crate::Origination::profile`].
@@ -204,6 +212,7 @@ impl Network {
         let symbols = (0..binder.symbols.len() as u32).map(|id| binder.symbols.get_text(id).to_owned()).collect();
         let mut bindings = Bindings {
             values,
+            origin_value_sets: BTreeMap::new(),
             symbols,
             profile_count,
             warnings: binder.warnings,
@@ -216,7 +225,7 @@ impl Network {
     }
 
     /// Returns a prefix that `dependency` names, and that is no destination.
-    fn find_missing_prefix<'a>(&self, dependency: &'a Dependency) -> Option<&'a ipnet::IpNet> {
+    pub(crate) fn find_missing_prefix<'a>(&self, dependency: &'a Dependency) -> Option<&'a ipnet::IpNet> {
         let probes =
             if let DependencyKind::Advertisement { probes, .. } = &dependency.kind { &probes[..] } else { &[] };
         dependency
@@ -229,16 +238,8 @@ impl Network {
 
     /// Returns the profiles that some origination has.
     fn list_origin_profiles(&self) -> Vec<ProfileId> {
-        let origins = &self.origins;
-        let mut is_profile_used = vec![!origins.is_edited(); origins.attributes.profile_count()];
-        if origins.is_edited() {
-            let mut is_set_used = vec![false; origins.sets.len()];
-            origins.set_ids.iter().for_each(|&set| is_set_used[set as usize] = true);
-            for (set, _) in origins.sets.iter().zip(is_set_used).filter(|&(_, is_used)| is_used) {
-                set.iter().for_each(|origination| is_profile_used[origination.profile as usize] = true);
-            }
-        }
-        (0..).zip(is_profile_used).filter_map(|(profile, is_used)| is_used.then_some(profile)).collect()
+        let profiles = 0..self.origins.attributes.profile_count() as ProfileId;
+        profiles.filter(|&profile| self.origins.uses_profile(profile)).collect()
     }
 }
 
@@ -277,7 +278,7 @@ fn has_same_values((old_program, old): (&Program, &Attribute), (program, new): (
 }
 
 /// Returns the number of attributes that the column of `attribute` has.
-fn count_items(attribute: &Attribute) -> usize {
+pub(crate) fn count_items(attribute: &Attribute) -> usize {
     if let AttributeSource::Item { count, .. } = attribute.source { count } else { 1 }
 }
 

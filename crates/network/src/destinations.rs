@@ -65,13 +65,22 @@ pub(crate) struct OriginTable {
     pub(crate) set_ids: Vec<OriginSetId>,
     /// The origination that added each appended destination, to list it in the events in force after a withdrawal.
     pub(crate) first_announcements: Vec<Origination>,
-    /// The destinations withdrawn with no router named, which a new inventory cannot restore. Only networks without
-    /// events are stored, so this is not part of the stored format.
+    /// Only networks without events are stored, so this is not part of the stored format.
     #[serde(skip)]
+    pub(crate) edits: OriginEdits,
+}
+
+/// What an [`OriginTable`] records about its events.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OriginEdits {
+    /// The destinations withdrawn with no router named, which a new inventory cannot restore.
     pub(crate) full_withdrawals: BTreeSet<DestinationId>,
     /// The number of announcements and withdrawals in force.
-    #[serde(skip)]
     pub(crate) event_count: usize,
+    /// A hash chain with one link for each announcement and withdrawal that has been applied.
+    pub(crate) event_hashes: Vec<u64>,
+    /// By profile: the number of originations that have it. It is empty until one changes.
+    origination_counts: Vec<u32>,
 }
 
 impl OriginTable {
@@ -81,11 +90,39 @@ impl OriginTable {
     }
 
     pub(crate) fn set_originations(&mut self, destination: DestinationId, originations: &[Origination]) {
-        self.set_ids[destination.index()] = self.sets.intern(originations);
+        let set = self.sets.intern(originations);
+        self.count_originations(Some(self.set_ids[destination.index()]), set);
+        self.set_ids[destination.index()] = set;
     }
 
     pub(crate) fn append_destination(&mut self, origination: Origination) {
-        self.set_ids.push(self.sets.intern(&[origination]));
+        let set = self.sets.intern(&[origination]);
+        self.count_originations(None, set);
+        self.set_ids.push(set);
         self.first_announcements.push(origination);
+    }
+
+    /// Call this before a destination changes from `old_set` to `set`.
+    fn count_originations(&mut self, old_set: Option<OriginSetId>, set: OriginSetId) {
+        let counts = &mut self.edits.origination_counts;
+        let uncounted_sets = if counts.is_empty() { &self.set_ids[..] } else { &[] };
+        counts.resize(self.attributes.profile_count(), 0);
+        let list_profiles = |set| self.sets.get(set).iter().map(|origination| origination.profile as usize);
+        uncounted_sets.iter().copied().chain([set]).flat_map(list_profiles).for_each(|profile| counts[profile] += 1);
+        old_set.into_iter().flat_map(list_profiles).for_each(|profile| counts[profile] -= 1);
+    }
+
+    /// Whether some origination has `profile`.
+    #[inline]
+    pub(crate) fn uses_profile(&self, profile: ProfileId) -> bool {
+        match &self.edits.origination_counts[..] {
+            [] => (profile as usize) < self.attributes.profile_count(),
+            counts => counts.get(profile as usize).is_some_and(|&count| count > 0),
+        }
+    }
+
+    /// Whether both tables, which have no events, have the same rows with the same ids.
+    pub(crate) fn has_same_rows(&self, other: &Self) -> bool {
+        self.set_ids == other.set_ids && self.sets == other.sets && self.attributes == other.attributes
     }
 }

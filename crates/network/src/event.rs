@@ -136,6 +136,14 @@ impl<'a> Arguments<'a> {
 }
 
 impl Event {
+    /// Returns the prefix whose originations the event changes, unless it is an event of the topology.
+    pub fn get_originated_prefix(&self) -> Option<IpNet> {
+        match self {
+            Self::Withdraw { prefix, .. } | Self::Announce { prefix, .. } => Some(*prefix),
+            _ => None,
+        }
+    }
+
     /// Returns one `link-set` for each attribute of a `link-set`, and any other event unchanged.
     pub fn split_assignments(self) -> Vec<Self> {
         let Self::LinkSet { router, neighbor, attributes } = self else { return vec![self] };

@@ -21,7 +21,7 @@ impl Network {
 
     /// Returns the number of announcements and withdrawals in force, in constant time.
     pub fn count_route_events(&self) -> usize {
-        self.origins.event_count
+        self.origins.edits.event_count
     }
 
     /// Returns the text of the events in force, with only the first announcements and withdrawals, and the number of all.
@@ -39,15 +39,24 @@ impl Network {
         network
     }
 
+    /// Returns this inventory with the announcements and withdrawals of `other`, without applying them one by one. Returns `None`
+    /// unless both inventories have the same destinations and router names.
+    pub fn copy_route_events(&self, other: &Self) -> Option<Self> {
+        let is_similar = self.routers.names == other.routers.names
+            && self.prefixes.original().prefixes == other.prefixes.original().prefixes
+            && self.origins.original().has_same_rows(other.origins.original());
+        let mut network = is_similar.then(|| self.without_events())?;
+        network.prefixes.copy_edits(&other.prefixes);
+        network.origins.copy_edits(&other.origins);
+        Some(network)
+    }
+
     /// Like [`Self::without_events`], but keeps the events without which `program` does not fit. It must fit `self`.
     pub fn retain_required_events(&self, program: &Program) -> Self {
         let mut network = self.without_events();
         if (self.arcs.is_edited() || self.origins.is_edited()) && network.bind(program).is_err() {
             let events = self.list_events_in_force();
-            let get_prefix = |event: &Event| match event {
-                Event::Withdraw { prefix, .. } | Event::Announce { prefix, .. } => Some(*prefix),
-                _ => None,
-            };
+            let get_prefix = Event::get_originated_prefix;
             // The events of one prefix depend on each other.
             let groups: Vec<_> = events
                 .chunk_by(|left, right| get_prefix(left).is_some() && get_prefix(left) == get_prefix(right))
@@ -147,7 +156,7 @@ impl Network {
     #[inline]
     fn has_changed_originations(&self, destination: DestinationId) -> bool {
         self.get_inventory_origin_set(destination) != Some(self.get_origin_set(destination))
-            || self.origins.full_withdrawals.contains(&destination)
+            || self.origins.edits.full_withdrawals.contains(&destination)
     }
 
     /// Lists the announcements and withdrawals in force of `destination`.
@@ -175,7 +184,7 @@ impl Network {
             return;
         }
         let (current, loaded) = (self.get_originations(destination), self.origins.original());
-        let is_fully_withdrawn = self.origins.full_withdrawals.contains(&destination);
+        let is_fully_withdrawn = self.origins.edits.full_withdrawals.contains(&destination);
         let original = match destination.index().checked_sub(loaded.set_ids.len()) {
             None => loaded.get_originations(destination),
             Some(index) if current.is_empty() || is_fully_withdrawn => {

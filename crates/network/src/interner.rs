@@ -21,6 +21,12 @@ impl<T> Default for Interner<T> {
     }
 }
 
+impl<T: PartialEq> PartialEq for Interner<T> {
+    fn eq(&self, other: &Self) -> bool {
+        self.offsets == other.offsets && self.items == other.items
+    }
+}
+
 #[inline]
 fn get_slice<'a, T>(items: &'a [T], offsets: &[u32], id: u32) -> &'a [T] {
     &items[offsets[id as usize] as usize..offsets[id as usize + 1] as usize]
@@ -43,11 +49,6 @@ impl<T: Copy + Eq + Hash> Interner<T> {
     #[inline]
     pub(crate) fn find(&self, slice: &[T]) -> Option<u32> {
         self.find_hashed(self.hasher.hash_one(slice), slice)
-    }
-
-    /// Whether each id of `other` has the same slice here.
-    pub(crate) fn starts_with(&self, other: &Self) -> bool {
-        self.offsets.starts_with(&other.offsets) && self.items.starts_with(&other.items)
     }
 
     /// Returns the id in `other` of each slice.

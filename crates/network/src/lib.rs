@@ -39,6 +39,7 @@ mod links;
 mod load_destinations;
 mod near_misses;
 mod network;
+mod origin_bindings;
 mod overlay;
 mod parallel_links;
 mod parts;

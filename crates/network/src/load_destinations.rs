@@ -80,12 +80,11 @@ impl Runs {
         (
             columns.0,
             OriginTable {
-                event_count: 0,
                 attributes,
                 sets,
                 set_ids: columns.1,
                 first_announcements: Vec::new(),
-                full_withdrawals: Default::default(),
+                edits: Default::default(),
             },
         )
     }

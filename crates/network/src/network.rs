@@ -231,6 +231,12 @@ impl Network {
         self.origins.set_ids[destination.index()]
     }
 
+    /// Whether `destination` has the same originations in `other`, which [`Self::shares_origin_ids_with`] this network.
+    #[inline]
+    pub fn has_same_origin_set(&self, other: &Self, destination: DestinationId) -> bool {
+        other.origins.set_ids.get(destination.index()) == Some(&self.get_origin_set(destination))
+    }
+
     /// As [`Self::get_origin_set`] with no events. Returns `None` if an event has added `destination`.
     #[inline]
     pub fn get_inventory_origin_set(&self, destination: DestinationId) -> Option<OriginSetId> {
@@ -258,7 +264,7 @@ impl Network {
 
     /// Whether both have the same routers and links, and the same of those are up.
     pub fn has_same_live_topology(&self, other: &Self) -> bool {
-        self.shares_state_with(other)
+        self.shares_links_with(other)
             || (self.has_same_topology(other)
                 && self.list_routers().all(|router| self.is_router_live(router) == other.is_router_live(router))
                 && self.list_forward_arcs().all(|arc| self.is_arc_up(arc) == other.is_arc_up(arc)))
@@ -270,26 +276,43 @@ impl Network {
         self.shares_inventory_with(other) && Self { prefixes, origins, ..self.clone() }.shares_state_with(other)
     }
 
+    /// Returns the number of announcements and withdrawals that have led from `old` to this state, unless anything else differs.
+    pub fn count_route_events_since(&self, old: &Self) -> Option<usize> {
+        let count = self.origins.edits.event_hashes.len().checked_sub(old.origins.edits.event_hashes.len())?;
+        (self.shares_origin_ids_with(old) && self.shares_links_with(old)).then_some(count)
+    }
+
     /// Lists the destinations whose originations may differ in `old`, or that it lacks, in ascending order. Returns `None` unless
     /// this state has followed from `old` by announcements and withdrawals alone.
     pub fn list_changed_destinations(&self, old: &Self) -> Option<Vec<DestinationId>> {
         let old_count = old.destination_count();
-        let is_successor = self.shares_links_with(old)
-            && self.prefixes.hashes.starts_with(&old.prefixes.hashes)
-            && self.origins.sets.starts_with(&old.origins.sets)
-            && self.origins.attributes.starts_with(&old.origins.attributes);
+        let is_successor = self.count_route_events_since(old).is_some();
         let ids = self.origins.set_ids.iter().zip(&old.origins.set_ids).positions(|(id, old_id)| id != old_id);
         is_successor.then(|| ids.chain(old_count..self.destination_count()).map(DestinationId::from_index).collect())
     }
 
+    /// Whether each id of a destination, an origin set or a profile that both have means the same. That holds for an inventory
+    /// and the states of one sequence of events.
+    pub fn shares_origin_ids_with(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|network| &network.origins.edits.event_hashes);
+        Arc::ptr_eq(&self.routers, &other.routers)
+            && std::ptr::eq(self.prefixes.original(), other.prefixes.original())
+            && std::ptr::eq(self.origins.original(), other.origins.original())
+            && own.iter().zip(others).next_back().is_none_or(|(own, other)| own == other)
+    }
+
     /// As [`Self::shares_state_with`], but failures and demands may differ.
     pub fn shares_attributes_with(&self, other: &Self) -> bool {
-        let Self { routers, graph, arcs, prefixes, origins, faults: _, demands: _ } = self;
-        Arc::ptr_eq(routers, &other.routers)
-            && Arc::ptr_eq(graph, &other.graph)
-            && arcs.shares_value_with(&other.arcs)
-            && prefixes.shares_value_with(&other.prefixes)
-            && origins.shares_value_with(&other.origins)
+        self.shares_link_attributes_with(other)
+            && self.prefixes.shares_value_with(&other.prefixes)
+            && self.origins.shares_value_with(&other.origins)
+    }
+
+    /// As [`Self::shares_attributes_with`], but destinations and originations may differ too.
+    pub fn shares_link_attributes_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.routers, &other.routers)
+            && Arc::ptr_eq(&self.graph, &other.graph)
+            && self.arcs.shares_value_with(&other.arcs)
     }
 
     /// Returns true if both networks are from one inventory, apart from demands, and no event has changed a live origination between them.

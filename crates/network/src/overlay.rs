@@ -31,6 +31,11 @@ impl<T: Clone> Overlay<T> {
         std::ptr::eq::<T>(&**self, &**other)
     }
 
+    /// Takes the edits of `other`, whose original value must equal this one.
+    pub(crate) fn copy_edits(&mut self, other: &Self) {
+        self.edited.clone_from(&other.edited);
+    }
+
     pub(crate) fn discard_edits(&mut self) {
         self.edited = None;
     }

@@ -53,10 +53,7 @@ impl EventHistory {
 
     /// Folds the events in force in `network`, whose state has `name`. The time grows with their number.
     pub fn from_network(network: &Network, name: StateName) -> Self {
-        if !network.has_events_in_force() {
-            return Self::default();
-        }
-        let destinations = Vec::from_iter(network.list_destinations());
+        let destinations = Vec::from_iter(network.list_destinations().take_while(|_| network.count_route_events() > 0));
         let encode_leaf = |destinations: &[_]| {
             let events = Vec::from_iter(destinations.iter().flat_map(|&id| network.list_route_events(id)));
             (!events.is_empty()).then(|| Blob::encode(&events))
@@ -65,14 +62,25 @@ impl EventHistory {
         while nodes.len() > FANOUT {
             nodes = nodes.chunks(FANOUT).map(join_nodes).collect();
         }
-        let header = [Blob::encode(&(SNAPSHOT_MARKER, name)), Blob::encode(&network.list_topology_events())];
-        Self {
-            snapshot: Some((
-                name,
-                Blob::from_children(header.into_iter().chain(nodes.into_iter().flatten()).collect()),
-            )),
-            tail: Vec::new(),
+        Self::from_route_nodes(network, name, nodes.into_iter().flatten())
+    }
+
+    /// As [`Self::from_network`], if `network` has the announcements and withdrawals of this history. Only the tail is read.
+    pub fn replace_topology(&self, network: &Network, name: StateName) -> Result<Self, BlobError> {
+        let mut events = Vec::new();
+        for (batch, _) in self.list_batches() {
+            events.extend(
+                batch.decode::<Vec<Event>>()?.into_iter().filter(|event| event.get_originated_prefix().is_some()),
+            );
         }
+        let tail = (!events.is_empty()).then(|| Blob::encode(&events));
+        Ok(Self::from_route_nodes(network, name, self.get_route_nodes().iter().cloned().chain(tail)))
+    }
+
+    fn from_route_nodes(network: &Network, name: StateName, nodes: impl Iterator<Item = Blob>) -> Self {
+        let header = [Blob::encode(&(SNAPSHOT_MARKER, name)), Blob::encode(&network.list_topology_events())];
+        let create_snapshot = || (name, Blob::from_children(header.into_iter().chain(nodes).collect()));
+        Self { snapshot: network.has_events_in_force().then(create_snapshot), tail: Vec::new() }
     }
 
     pub fn get_snapshot(&self) -> Option<&Blob> {
@@ -124,9 +132,18 @@ impl EventHistory {
         self.snapshot.as_ref().map(|&(name, _)| name).unwrap_or_default()
     }
 
-    /// Lists the batches of the snapshot.
-    pub(crate) fn list_folded_batches(&self) -> impl Iterator<Item = Blob> {
-        self.get_snapshot().into_iter().flat_map(|root| &root.children()[1..]).flat_map(list_leaves)
+    fn get_route_nodes(&self) -> &[Blob] {
+        self.get_snapshot().map_or(&[], |root| &root.children()[2..])
+    }
+
+    /// Lists the batches of the snapshot that have announcements and withdrawals.
+    pub(crate) fn list_route_batches(&self) -> impl Iterator<Item = Blob> {
+        self.get_route_nodes().iter().flat_map(list_leaves)
+    }
+
+    /// Returns the last batch of the snapshot, which has its other events.
+    pub(crate) fn get_topology_batch(&self) -> Option<&Blob> {
+        self.get_snapshot().map(|root| &root.children()[1])
     }
 
     /// Lists the batches of the tail, each with the name of the state after it.

@@ -59,7 +59,15 @@ impl NetworkCache {
                     None => blobs.decode_shared(inventory)?,
                 };
                 let mut entry = Entry { key: (inventory, names[0]), network, applied_count: 0 };
-                history.list_folded_batches().try_for_each(|batch| entry.apply_batch(&batch))?;
+                // The first state of a new inventory is named after the last one of its predecessor.
+                let predecessor = entries.iter().find(|old| old.key.1.derive(inventory) == names[0]);
+                match predecessor
+                    .and_then(|old| Some((entry.network.copy_route_events(&old.network)?, old.applied_count)))
+                {
+                    Some(copy) => (entry.network, entry.applied_count) = copy,
+                    None => history.list_route_batches().try_for_each(|batch| entry.apply_batch(&batch))?,
+                }
+                history.get_topology_batch().map(|batch| entry.apply_batch(batch)).transpose()?;
                 (0, entry)
             }
         };

@@ -66,3 +66,36 @@ fn a_snapshot_of_a_cached_state_is_not_read_and_differs_from_the_next_by_its_eve
     assert!(new.id().length > 100_000 && patch_length < 5_000, "{patch_length} of {} bytes", new.id().length);
     assert_eq!(network.summarize_events().0.len(), 100);
 }
+
+#[test]
+fn a_new_inventory_with_the_same_destinations_copies_the_route_events_of_its_predecessor() {
+    let mut files = generate_network(GeneratorOptions::SMALL).unwrap().files;
+    let (mut old, removed_row) = (files.parse().unwrap(), files.links.lines().last().unwrap().to_owned());
+    files.links = files.links.replace(&removed_row, "");
+    let inventories = [old.clone(), files.parse().unwrap()].map(Blob::from_value);
+    let (mut feed, mut history, cache) = (RouteFeed::new(&old, 3), EventHistory::default(), NetworkCache::default());
+    let link = Vec::from_iter(removed_row.split(',').take(2)).join(" ");
+    for (index, fault) in [format!("link-down {link}"), format!("link-up {link}")].iter().enumerate() {
+        let events = Vec::from_iter(feed.by_ref().take(200).chain([fault.parse().unwrap()]));
+        events.iter().for_each(|event| old.apply(event).unwrap());
+        history.push_batch(&events);
+        if index == 0 {
+            history = EventHistory::from_network(&old, history.compute_name());
+        }
+    }
+    let (reference, blobs) = store_history(&inventories[0], &history);
+    let cached = cache.load_network(&reference, &blobs).unwrap();
+
+    let network = files.parse().unwrap().copy_route_events(&old).unwrap();
+    let history = history.replace_topology(&network, history.compute_name().derive(inventories[1].id())).unwrap();
+    let (reference, blobs) = store_history(&inventories[1], &history);
+    let [copied, replayed] =
+        [&cache, &NetworkCache::default()].map(|cache| cache.load_network(&reference, &blobs).unwrap());
+    assert!(std::ptr::eq(copied.prefixes(), cached.prefixes()), "the events were applied again");
+    for actual in [copied, replayed] {
+        assert_eq!(actual.link_count(), old.link_count() - 1);
+        assert_eq!((actual.prefixes(), actual.list_events_in_force()), (old.prefixes(), old.list_events_in_force()));
+    }
+    files.destinations = files.destinations.replace(files.destinations.lines().last().unwrap(), "");
+    assert!(files.parse().unwrap().copy_route_events(&old).is_none());
+}

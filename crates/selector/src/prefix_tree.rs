@@ -71,6 +71,14 @@ impl PrefixTree {
         tree
     }
 
+    /// Whether each index that both trees have has the same parent in both, and has packets in both or in neither.
+    pub fn has_same_nesting(&self, other: &Self) -> bool {
+        let count = self.parents.len().min(other.parents.len());
+        std::ptr::eq(self, other)
+            || (self.parents[..count] == other.parents[..count]
+                && self.has_packets[..count] == other.has_packets[..count])
+    }
+
     /// Whether `block` has an address that no longer prefix contains.
     fn has_uncovered_address(&self, block: IpNet) -> bool {
         let is_uncovered = |half: IpNet| match self.list_prefixes_within(half).next() {

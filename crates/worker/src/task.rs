@@ -88,11 +88,11 @@ impl TaskRunner {
         let load_policy = |&sources| load_policy(executor, sources, &request.job.compiled, blobs);
         // The executor finds these while they are held. The base comes first, because the edit shares its parts.
         let _policies: Vec<_> = request.job.source_ids.iter().rev().map(load_policy).collect::<Result<_, _>>()?;
+        // A new inventory copies the events of the base, so that comes first.
+        let load_network = |reference| self.caches.networks.load_network(reference, blobs);
+        let base_network = request.base_network.as_ref().map(load_network).transpose()?;
         let state = self.load_state(&request.network, blobs)?;
-        let base_network = match &request.base_network {
-            Some(reference) => &self.caches.networks.load_network(reference, blobs)?,
-            None => &state.network,
-        };
+        let base_network = base_network.as_ref().unwrap_or(&state.network);
         let output = executor.run_slices(&state, base_network, &job, (&request.slices, request.retention), progress)?;
         Ok(output.omit_repeated_parts(request.slices.clone()))
     }

@@ -41,8 +41,16 @@ impl CheckDifference {
                 _ => {}
             }
         }
+        sets.retain(|[old, new]| !(pair.has_same_ids && Arc::ptr_eq(old, new)));
         let sets = sets.into_iter().unique_by(|sets| sets.map(|set| Arc::as_ptr(set).addr())).collect_vec();
         let ([base, network], models) = (pair.networks, pair.simulations.map(|simulation| simulation.model()));
+        let has_same_links = pair.has_same_ids
+            && network.shares_links_with(base)
+            && models[OLD].compiled_policy() == models[NEW].compiled_policy()
+            && old.measures.iter().zip(&new.measures).all(|(old, new)| old.0 == new.0);
+        if has_same_links && sets.is_empty() {
+            return Some(Self::default());
+        }
         let routers: FixedBitSet = (0..network.router_count())
             .filter(|&router| {
                 pair.match_router(NEW, RouterId::from_index(router))

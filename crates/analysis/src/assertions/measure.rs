@@ -16,7 +16,7 @@ pub(super) const SEQUENCE_LIMIT: u64 = 1;
 pub(crate) const UNKNOWN_SUM: u64 = u64::MAX;
 
 /// Each variant has one entry for each arc.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(super) enum Measure {
     /// The sum of the arcs' costs.
     Sum(Vec<u64>),

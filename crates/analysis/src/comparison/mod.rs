@@ -52,12 +52,22 @@ pub fn compare_simulations(
     overrides: &Overrides,
     progress: &Progress,
 ) -> Result<ComparisonOutput> {
+    compare_states((base, changed), (assertions, overrides), true, progress)
+}
+
+/// As [`compare_simulations`]. Unless the state `is_reported` in detail, it does not search for changed ties.
+pub(crate) fn compare_states(
+    (base, changed): (Option<&Base>, &Simulation),
+    (assertions, overrides): (&Assertions, &Overrides),
+    is_reported: bool,
+    progress: &Progress,
+) -> Result<ComparisonOutput> {
     poll_cancellation();
     let (table, base_table) =
         (RouterTable::new(changed.model()), base.map(|base| RouterTable::new(base.simulation.model())));
     let exemptions = Exemptions::new(overrides, assertions, [base_table.as_ref().unwrap_or(&table), &table])?;
     let mut output = match base {
-        Some(base) => compare_with_base(base, changed, assertions, &exemptions, progress)?,
+        Some(base) => compare_with_base((base, changed), assertions, &exemptions, is_reported, progress)?,
         None => check_without_base(changed, assertions, &exemptions, progress)?,
     };
 
@@ -87,10 +97,10 @@ fn check_without_base(
 }
 
 fn compare_with_base(
-    base: &Base,
-    changed: &Simulation,
+    (base, changed): (&Base, &Simulation),
     assertions: &Assertions,
     exemptions: &Exemptions,
+    is_reported: bool,
     progress: &Progress,
 ) -> Result<ComparisonOutput> {
     let pair = SimulationPair::new(&base.simulation, changed);
@@ -121,7 +131,7 @@ fn compare_with_base(
         unused_originations: list_unused_originations(&pair, &prefixes),
         traffic: TrafficOutput::from_changes(&pair, [&old, &new], demand_changes, redivided),
         traffic_of_base_demands: TrafficOutput::from_base_demands(&pair, [&old, &new]),
-        tie_changes: tie_changes::TieChanges::new(&pair, [&old, &new]),
+        tie_changes: if is_reported { tie_changes::TieChanges::new(&pair, [&old, &new]) } else { Default::default() },
         has_delays: comparison.delay_index.is_some(),
         removes_demands: old.has_traffic() && !new.has_traffic(),
         removed_routers: pair

@@ -90,8 +90,9 @@ impl Side {
         let index = NetworkIndex::load(assertions, simulation.model(), None);
         let side = Self::from_index(simulation, index, Some(self), extra_destinations, progress);
         if side.classes.network().has_same_topology(self.classes.network()) {
-            side.inherit_summaries(self);
-            side.inherit_traffic(self);
+            let unchanged = side.find_unchanged_classes(self);
+            side.inherit_summaries(self, unchanged.as_deref());
+            unchanged.inspect(|unchanged| side.inherit_traffic(self, unchanged));
         }
         side
     }
@@ -193,17 +194,49 @@ impl Side {
         prefixes
     }
 
-    /// Copies the summaries of `old`, which has the same topology, that still hold.
-    fn inherit_summaries(&self, old: &Self) {
+    /// Returns, for each packet class, a class of `old` whose packets have the same paths and outcomes, if one of its destinations
+    /// has one. Returns `None` unless the sides differ only in announcements and withdrawals.
+    fn find_unchanged_classes(&self, old: &Self) -> Option<Vec<Option<PacketClassId>>> {
+        let [old_model, model] = [old, self].map(|side| side.classes.simulations[0].model());
+        let is_similar = old_model.compiled_policy() == model.compiled_policy()
+            && model.network().shares_links_with(old_model.network())
+            && model.network().shares_origin_ids_with(old_model.network());
+        let mut old_classes = is_similar.then(|| vec![None; self.classes.len()])?;
+        for &destination in self.classes.simulations[0].classes().iter().flatten() {
+            let class = self.get_class(destination);
+            if old_classes[class as usize].is_none() {
+                let is_same = |&old_class: &_| self.classes.has_same_packets(class, &old.classes, old_class);
+                old_classes[class as usize] = old.classes.get_class(destination).filter(is_same);
+            }
+        }
+        Some(old_classes)
+    }
+
+    /// Copies the summaries of `old`, which has the same topology, that still hold. `unchanged` is from
+    /// [`Self::find_unchanged_classes`].
+    fn inherit_summaries(&self, old: &Self, unchanged: Option<&[Option<PacketClassId>]>) {
         let (network, pair) =
             (self.classes.network(), SimulationPair::new(&old.classes.simulations[0], &self.classes.simulations[0]));
         let Some(difference) = CheckDifference::new(&pair, [&old.index.checks, &self.index.checks]) else {
             return;
         };
+        let has_same_checks =
+            !difference.has_other_topology && self.index.checks.tree.has_same_nesting(&old.index.checks.tree);
+        let [old_routes, routes] = pair.simulations.map(Simulation::classes);
+        let copy_summary = |destination| {
+            let old_class = unchanged.filter(|_| has_same_checks)?[self.get_class(destination) as usize]?;
+            // A summary has the checks of all destinations with the same routes.
+            let (members, old_route_class) =
+                (routes.get_destinations(routes.get_class(destination)?), old_routes.get_class(destination)?);
+            let is_covered = old.get_class(destination) == old_class
+                && members.iter().all(|&member| old_routes.get_class(member) == Some(old_route_class));
+            old.summaries[old_class as usize].get().filter(|_| is_covered).cloned()
+        };
         let create_buffers = || (PathForest::new(network), Zones::new(network));
         self.group_destinations().par_iter().for_each_init(create_buffers, |buffers, group| {
             poll_cancellation();
-            if let Some(summary) = self.update_summary(old, (&pair, &difference), group[0], buffers) {
+            let update_summary = || self.update_summary(old, (&pair, &difference), group[0], buffers);
+            if let Some(summary) = copy_summary(group[0]).or_else(update_summary) {
                 self.summaries[self.get_class(group[0]) as usize].get_or_init(|| summary);
             }
         });

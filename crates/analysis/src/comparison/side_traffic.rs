@@ -2,6 +2,7 @@
 
 use super::side::Side;
 
+use crate::forwarding::PacketClassId;
 use crate::traffic::{DemandIndex, Flows, Loads};
 
 use metaroute_network::{DestinationId, Network};
@@ -34,35 +35,27 @@ impl Side {
         })
     }
 
-    /// Takes the loads of `old` if it differs only by announcements and withdrawals, and routes the demands again that they affect.
-    pub(super) fn inherit_traffic(&self, old: &Self) {
-        let models = [old, self].map(|side| side.classes.simulations[0].model());
+    /// Takes the loads of `old`, and routes the demands again that differ or whose class is not `unchanged`.
+    pub(super) fn inherit_traffic(&self, old: &Self, unchanged: &[Option<PacketClassId>]) {
         let (Some(loads), Some(old_index), Some(index)) = (old.traffic.get(), &old.index.demands, &self.index.demands)
         else {
             return;
         };
-        let [old_network, network] = models.map(|model| model.network());
-        let added = old_network.destination_count().min(network.destination_count());
-        let inventory_count = network.without_events().destination_count();
-        if models[0].compiled_policy() != models[1].compiled_policy()
-            || !network.shares_links_with(old_network)
-            || network.prefixes()[inventory_count..added] != old_network.prefixes()[inventory_count..added]
-        {
-            return;
-        }
         let find_class = |side: &Self, id| side.classes.simulations[0].get_class(id).and(side.classes.get_class(id));
+        let has_same_demands = |id: DestinationId| {
+            let [old_demands, demands] = [old_index, index]
+                .map(|index| index.list_demands(id.index()).map(|(_, demand)| (demand.router, demand.rate)));
+            demands.eq(old_demands)
+        };
         let is_same = |id: DestinationId| {
             find_class(old, id).zip(find_class(self, id)).is_some_and(|(old_class, class)| {
-                let demands = [old_index, index]
-                    .map(|index| index.list_demands(id.index()).map(|(_, demand)| (demand.router, demand.rate)));
-                let [old_demands, demands] = demands;
-                self.classes.has_same_packets(class, &old.classes, old_class) && demands.eq(old_demands)
+                unchanged[class as usize] == Some(old_class) && (Arc::ptr_eq(old_index, index) || has_same_demands(id))
             })
         };
         let mut loads = loads.clone();
         for (side, index, sign) in [(old, old_index, -1), (self, index, 1)] {
             let (mut flows, destinations) = (Flows::default(), side.classes.simulations[0].classes().iter().flatten());
-            for &id in destinations.filter(|&&id| index.list_demands(id.index()).next().is_some() && !is_same(id)) {
+            for &id in destinations.filter(|&&id| !is_same(id) && index.list_demands(id.index()).next().is_some()) {
                 let forwarding = side.classes.get_forwarding(side.classes.get_class(id), true);
                 index.list_demands(id.index()).for_each(|(_, demand)| flows.add_demand(&forwarding, demand));
             }

@@ -8,12 +8,12 @@ pub(crate) fn has_same_links(networks @ [old, new]: [&Network; 2]) -> bool {
         let count_kept = || match_bundles(networks, [bundle; 2]).pairs.iter().filter(|[old, new]| old == new).count();
         bundle.len() == 1 || count_kept() == bundle.len()
     };
-    old.shares_attributes_with(new) || (old.has_same_topology(new) && new.list_bundles().all(keeps_order))
+    old.shares_link_attributes_with(new) || (old.has_same_topology(new) && new.list_bundles().all(keeps_order))
 }
 
 /// Returns the arc of `other` that is the same direction of the same link as `arc` of `network`.
 pub(crate) fn match_arc(network: &Network, arc: ArcId, other: &Network) -> Option<ArcId> {
-    if network.shares_attributes_with(other) {
+    if network.shares_link_attributes_with(other) {
         return Some(arc);
     }
     let bundles =
@@ -23,7 +23,7 @@ pub(crate) fn match_arc(network: &Network, arc: ArcId, other: &Network) -> Optio
 
 /// Returns a warning if the rows of some parallel links do not show which link of the base they are.
 pub(crate) fn describe_ambiguous_links(networks @ [old, new]: [&Network; 2]) -> Option<String> {
-    let bundles = new.list_bundles().take_while(|_| !old.shares_attributes_with(new));
+    let bundles = new.list_bundles().take_while(|_| !old.shares_link_attributes_with(new));
     let mut ambiguous = bundles.filter(|bundle| {
         new.get_receiver(bundle[0]) < new.get_sender(bundle[0])
             && match_bundles(networks, [old.find_bundle(new, bundle[0]), bundle]).is_ambiguous()

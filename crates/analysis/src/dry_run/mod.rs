@@ -6,8 +6,8 @@ mod output;
 mod validation;
 
 use crate::base_cache::BaseCache;
-use crate::comparison::compare_simulations;
-use crate::derivation::{derive_model, derive_simulation, derive_simulation_beside};
+use crate::comparison::compare_states;
+use crate::derivation::{derive_model, derive_simulation, switch_simulation};
 use crate::diff::CauseFinder;
 use crate::error::{AnalysisError, Result};
 use crate::gate::list_new_unknown_names;
@@ -21,6 +21,7 @@ use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
 use metaroute_network::{DestinationId, EventScript, Network};
 use metaroute_policy::{ir::CompiledPolicy, poll_cancellation, time_stage};
 pub(crate) use output::DryRunOutput;
+pub use output::InventoryComparison;
 use output::{PhaseOutput, StateOutput};
 use rayon::prelude::*;
 use std::{sync::Arc, time::Instant};
@@ -60,7 +61,7 @@ impl DryRun<'_> {
         let destinations = network.list_destinations().collect();
         let bases = BaseCache::default();
         bases.models.insert_model(&self.model);
-        let (output, simulation, _) = self.run_slices(&Slice::WHOLE.into(), destinations, &bases)?;
+        let (output, simulation, _) = self.run_slices((&Slice::WHOLE.into(), destinations), &bases, false)?;
         Ok((self.finish_output(output)?, simulation))
     }
 
@@ -90,12 +91,12 @@ impl DryRun<'_> {
     }
 
     /// Runs on `destinations`, which are those of `slices`, and on their share of those that events add. Also returns the
-    /// final routes, and those without the events in force if there are any.
+    /// final routes, and those without the events in force if there are any and the run does not skip them.
     pub(crate) fn run_slices(
         &self,
-        slices: &SliceSet,
-        destinations: Vec<DestinationId>,
+        (slices, destinations): (&SliceSet, Vec<DestinationId>),
         bases: &BaseCache,
+        skips_inventory: bool,
     ) -> Result<(DryRunOutput, Simulation, Option<Simulation>)> {
         let network = self.model.network();
         self.events
@@ -108,22 +109,25 @@ impl DryRun<'_> {
         let (start, previous) = (Instant::now(), base.as_ref().map(|base| &base.simulation));
         let (simulation, totals) = time_stage("worker: converge the change", || {
             let sibling = bases.find_proposal(&self.model, slices);
-            derive_simulation_beside(previous, sibling.as_ref(), self.model.clone(), &run.destinations, self.progress)
+            switch_simulation(previous, sibling.as_ref(), self.model.clone(), &run.destinations, self.progress)
         });
         run.record_phase(totals, self.version, start, network)?;
         time_stage("worker: compare", || run.compare_state(Some(0), base.as_ref(), &simulation, [0; 2]))?;
         let mut without_events = None;
         if let Some(base) = &base {
-            without_events =
-                time_stage("worker: compare without events", || run.compare_without_events(base, &simulation, bases))?;
+            let stage = "worker: compare without events";
+            let inventory = time_stage(stage, || run.load_inventory_state(base, bases))?;
             let with_events = [base.simulation.model().clone(), self.model.clone()];
-            let models = without_events.as_ref().map(|pair| pair.each_ref().map(|side| side.model().clone()));
+            let models = inventory.as_ref().map(|(base, model)| [base.simulation.model().clone(), model.clone()]);
             run.output.unknown_names = list_new_unknown_names(&with_events, models.as_ref());
+            if let Some((base, model)) = inventory.filter(|_| !skips_inventory) {
+                without_events = Some(time_stage(stage, || run.compare_inventories(&base, model, &simulation, bases))?);
+            }
         }
 
         let simulation = run.run_phases(base, simulation, bases)?;
         run.output.shift_clock(-run.start.elapsed().as_secs_f64());
-        Ok((run.output, simulation, without_events.map(|[_, changed]| changed)))
+        Ok((run.output, simulation, without_events))
     }
 
     /// Checks the assertions and sums the traffic on the routes of `base`, which has the model of this run.
@@ -180,14 +184,9 @@ impl<'a> SliceRun<'a> {
         Self { versions: Vec::new(), inputs, slices, destinations, start: Instant::now(), output }
     }
 
-    /// Compares the two inventories with no events, unless none is in force. Returns the base and the change.
-    fn compare_without_events(
-        &mut self,
-        base: &Base,
-        changed: &Simulation,
-        bases: &BaseCache,
-    ) -> Result<Option<[Simulation; 2]>> {
-        let (models, progress) = ([base.simulation.model(), changed.model()], self.inputs.progress);
+    /// Returns `base` and the model of the change with no events, unless none is in force or the change then does not fit.
+    fn load_inventory_state(&mut self, base: &Base, bases: &BaseCache) -> Result<Option<(Base, Arc<Model>)>> {
+        let (models, progress) = ([base.simulation.model(), &self.inputs.model], self.inputs.progress);
         if !models.iter().any(|model| model.network().has_events_in_force()) {
             return Ok(None);
         }
@@ -203,20 +202,34 @@ impl<'a> SliceRun<'a> {
             )
         }));
         let version = BaseVersion { policy: models[0].compiled_policy().clone(), network: base_network };
-        let mut destinations = self.destinations.clone();
-        destinations.retain(|destination| destination.index() < network.destination_count());
-        let base = bases.load_base(&version, &network, &self.slices, &destinations, progress)?;
-        let model = bases.models.load_model(changed.model().compiled_policy(), &network, Some(changed.model()));
-        let Some(model) = self.record_error(None, "the policy does not fit", model)? else { return Ok(None) };
+        let base = bases.load_base(&version, &network, &self.slices, &self.list_destinations_in(&network), progress)?;
+        let model = bases.models.load_model(models[1].compiled_policy(), &network, Some(base.simulation.model()));
+        Ok(self.record_error(None, "the policy does not fit", model)?.map(|model| (base, model)))
+    }
+
+    /// Returns the destinations of this run without those that events have added to `network`.
+    fn list_destinations_in(&self, network: &Network) -> Vec<DestinationId> {
+        self.destinations.iter().copied().filter(|id| id.index() < network.destination_count()).collect()
+    }
+
+    /// Compares the results of [`Self::load_inventory_state`], and returns the routes of `model`. `changed` has those with events.
+    fn compare_inventories(
+        &mut self,
+        base: &Base,
+        model: Arc<Model>,
+        changed: &Simulation,
+        bases: &BaseCache,
+    ) -> Result<Simulation> {
+        let (destinations, progress) = (self.list_destinations_in(model.network()), self.inputs.progress);
         let proposal = bases.find_proposal(&model, &self.slices);
         let sibling = proposal.as_ref().unwrap_or(changed);
         let (simulation, totals) =
-            derive_simulation_beside(Some(&base.simulation), Some(sibling), model, &destinations, progress);
-        self.compare_state(None, Some(&base), &simulation, [0; 2])?;
+            switch_simulation(Some(&base.simulation), Some(sibling), model, &destinations, progress);
+        self.compare_state(None, Some(base), &simulation, [0; 2])?;
         if let Some(violation) = totals.violations.first() {
             self.output.errors.insert(None, format!("the audit found a violation: {}", violation.kind));
         }
-        Ok(Some([base.simulation, simulation]))
+        Ok(simulation)
     }
 
     /// Applies each phase of the events to the change and to the base. Returns the final routes of the change.
@@ -285,9 +298,8 @@ impl<'a> SliceRun<'a> {
             network: base.network.retain_required_events(base.policy.declarations()),
             ..base.clone()
         });
-        let destinations = self.destinations.iter().copied().filter(|id| id.index() < network.destination_count());
         let run = DryRun { model, base, events: &EventScript::default(), on_phase: &|_| (), ..*self.inputs };
-        let (mut output, ..) = run.run_slices(&self.slices, destinations.collect(), bases)?;
+        let (mut output, ..) = run.run_slices((&self.slices, self.list_destinations_in(&network)), bases, false)?;
         let mut comparison = output.states.remove(&Some(0)).expect("a run with a base compares phase 0").comparison;
         comparison.discard_diff_details();
         self.output.rollouts.push((phase, comparison));
@@ -331,7 +343,7 @@ impl<'a> SliceRun<'a> {
         if base.is_none() && (!self.inputs.needs_paths() || self.inputs.base.is_some()) {
             return Ok(());
         }
-        let mut comparison = compare_simulations(base, changed, assertions, overrides, progress)?;
+        let mut comparison = compare_states((base, changed), (assertions, overrides), phase == Some(0), progress)?;
 
         if phase != Some(0) {
             comparison.discard_diff_details();

@@ -14,6 +14,7 @@ use metaroute_report::MemberSet;
 use metaroute_report::format_rate;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, btree_map::Entry};
+use std::sync::Arc;
 
 /// The result of some slices of a dry run. A map's key is a phase, or `None` for the inventory with no events.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,7 +54,24 @@ pub(super) struct StateOutput {
     pub(super) claims: Vec<AssertionResult>,
 }
 
+/// The part of a dry run's output that no event changes: its comparison with no events.
+#[derive(Clone, Debug)]
+pub struct InventoryComparison(Arc<StateOutput>);
+
 impl crate::JobOutput {
+    /// Returns `None` unless this is the merged output of a dry run with events in force.
+    pub fn get_inventory_comparison(&self) -> Option<InventoryComparison> {
+        let crate::job::TaskOutput::DryRun(output) = &*self.0 else { return None };
+        Some(InventoryComparison(output.states.get(&None)?.clone().into()))
+    }
+
+    /// Completes the merged output of a dry run that has skipped the inventory.
+    pub fn insert_inventory_comparison(&mut self, comparison: &InventoryComparison) {
+        if let crate::job::TaskOutput::DryRun(output) = &mut *self.0 {
+            output.states.insert(None, StateOutput::clone(&comparison.0));
+        }
+    }
+
     /// Removes from this output of `slices` the large parts that the output of the first slice has too.
     pub fn omit_repeated_parts(mut self, slices: impl Into<crate::SliceSet>) -> Self {
         if let (crate::job::TaskOutput::DryRun(output), false) = (&mut *self.0, slices.into().owns_item(0)) {

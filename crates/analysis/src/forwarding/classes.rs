@@ -2,7 +2,7 @@
 
 use super::owners::Ownership;
 use super::{DeadEnd, Forwarding, Owners, TableView};
-use crate::derivation::derive_simulation;
+use crate::derivation::switch_simulation;
 
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -56,7 +56,7 @@ impl PacketClasses {
         let matches = destinations.flat_map(|destination| tree.list_matches(destination));
         let missing = matches.filter(|&id| simulation.get_class(id).is_none()).sorted_unstable().dedup().collect_vec();
         let covering = (!missing.is_empty())
-            .then(|| derive_simulation(previous, simulation.model().clone(), &missing, progress).0);
+            .then(|| switch_simulation(previous, None, simulation.model().clone(), &missing, progress).0);
         std::iter::once(simulation.clone()).chain(covering).collect()
     }
 
@@ -125,7 +125,7 @@ impl PacketClasses {
         let mut simulations = vec![simulation.clone()];
         if let Some(old) = self.simulations.get(1) {
             let destinations = old.classes().iter().flatten().copied().sorted_unstable().collect_vec();
-            let new = derive_simulation(Some(old), simulation.model().clone(), &destinations, progress).0;
+            let new = switch_simulation(Some(old), None, simulation.model().clone(), &destinations, progress).0;
             simulations.push(has_same_classes(old, &new).then_some(new)?);
         }
         Some(Self::from_classes(simulations, self.ids.clone(), self.classes.clone(), &self.owners))
@@ -192,13 +192,9 @@ impl PacketClasses {
 
     /// As [`Self::has_same_tables`], and the packets also have the same outcome wherever they end.
     pub(crate) fn has_same_packets(&self, class: PacketClassId, other: &Self, other_class: PacketClassId) -> bool {
-        let [own, others] = [(self, class), (other, other_class)].map(|(classes, class)| {
-            classes.list_chain(Some(class)).map(|&PacketClass { ownership, .. }| {
-                let lists = [ownership.origins, ownership.owner].map(|list| classes.owners.get_origins(list));
-                (lists, ownership.is_default_route, ownership.is_assigned)
-            })
-        });
-        self.has_same_tables(class, other, other_class) && own.eq(others)
+        let mut pairs = self.list_chain(Some(class)).zip(other.list_chain(Some(other_class)));
+        self.has_same_tables(class, other, other_class)
+            && pairs.all(|(own, others)| self.owners.has_same_ownership(own.ownership, &other.owners, others.ownership))
     }
 
     /// Returns the forwarding of a destination of `class`, or else of a prefix whose longest match is in `class`.

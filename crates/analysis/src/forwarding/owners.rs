@@ -277,6 +277,20 @@ impl Owners {
         self.lists.get_value(list)
     }
 
+    /// Whether `ownership` has the same origins as `other_ownership` of `other`.
+    #[inline]
+    pub(crate) fn has_same_ownership(&self, ownership: Ownership, other: &Self, other_ownership: Ownership) -> bool {
+        let shared_count =
+            if Arc::ptr_eq(&self.lists.frozen, &other.lists.frozen) { self.lists.frozen.len() } else { 0 };
+        let [own, others] = [ownership, other_ownership].map(|own| [own.origins, own.owner, own.candidates]);
+        let is_same_list = |(own, others): (OriginListId, _)| {
+            (own == others && (own as usize) < shared_count) || self.get_origins(own) == other.get_origins(others)
+        };
+        (ownership.is_default_route, ownership.is_assigned)
+            == (other_ownership.is_default_route, other_ownership.is_assigned)
+            && own.into_iter().zip(others).all(is_same_list)
+    }
+
     /// Returns whether an event added `destination` within addresses that the inventory assigns.
     pub(crate) fn is_announced_within_assignment(&self, destination: DestinationId) -> bool {
         destination.index() >= self.inventory_count && self.get_ownership(destination).is_assigned

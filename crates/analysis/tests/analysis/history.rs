@@ -2,7 +2,7 @@
 
 use crate::support::normalize_dry_run;
 use metaroute_analysis::*;
-use metaroute_network::{Event, GeneratorOptions, generate_network};
+use metaroute_network::{Event, GeneratorOptions, Network, generate_network};
 use metaroute_policy::Sources;
 use metaroute_testing::{RouteFeed, VersionChain, create_rng, for_each_seed};
 use rand::Rng;
@@ -39,6 +39,7 @@ fn each_verdict_of_a_random_chain_equals_that_of_a_new_executor() {
             let fits_base = state.network.bind(&base.program).is_ok();
             let base_network = if has_same_inventory && fits_base { &state.network } else { &old_network };
             let task = Task::DryRun {
+                skips_inventory: false,
                 version: 1,
                 sweep: sweep.clone(),
                 base: Some(base.sources.clone().into()),
@@ -78,10 +79,13 @@ fn each_verdict_beside_a_feed_equals_that_on_a_network_that_shares_nothing() {
         ];
         let policies = policies.map(|action| {
             let text = format!(
-                "attribute router.region: symbol(64)\npolicy cost = distance(max = 999) {{ originate 0  extend {action} }}"
+                "attribute router.region: symbol(64)  attribute origin.med: optional 0..100  attribute origin.origin_as: symbol(999)
+                 policy cost = distance(max = 999) {{
+                   originate if origin.med == absent or origin.origin_as == router.region then 0 else origin.med  extend {action} }}"
             );
             Arc::new(Sources::from_text("cost.mr", text))
         });
+        let mut states = Vec::new();
         let mut feed = RouteFeed::new(&network, seed);
         for epoch in 0..25 {
             for mut event in feed.by_ref().take(rng.random_range(0..6)) {
@@ -95,18 +99,31 @@ fn each_verdict_beside_a_feed_equals_that_on_a_network_that_shares_nothing() {
                 }
                 network.apply(&event).unwrap();
             }
+            // A job may have waited while those of later epochs ran.
+            states.push(network.clone());
+            let network = &states[states.len().saturating_sub(if rng.random_bool(0.3) { 3 } else { 1 })];
             let mut copy = files.parse().unwrap();
             network.list_events_in_force().iter().for_each(|event| copy.apply(event).unwrap());
-            let (base, assertions, (events, overrides)) =
-                (Some(policies[0].clone()), assertions.clone(), Default::default());
-            let task = Task::DryRun { version: 2, sweep: None, base, events, assertions, overrides };
-            let job = Job { policy: policies[rng.random_range(1..3)].clone(), task };
-            let [actual, expected] = [(&executor, &network), (&Executor::new(), &copy)].map(|(executor, network)| {
-                let state = NetworkState { epoch, network: network.clone() };
+            let policy = &policies[rng.random_range(1..3)];
+            let run_job = |executor: &Executor, network: &Network, skips_inventory| {
+                let (base, assertions, (events, overrides)) =
+                    (Some(policies[0].clone()), assertions.clone(), Default::default());
+                let task =
+                    Task::DryRun { version: 2, sweep: None, base, events, assertions, overrides, skips_inventory };
+                let (job, state) =
+                    (Job { policy: policy.clone(), task }, NetworkState { epoch, network: network.clone() });
                 let work = (&Slice::WHOLE.into(), Retention::Proposal);
-                let output = executor.run_slices(&state, network, &job, work, &Progress::default()).unwrap();
-                normalize_dry_run(output.finish(&job, network).unwrap())
-            });
+                (executor.run_slices(&state, network, &job, work, &Progress::default()).unwrap(), job)
+            };
+            let (expected, job) = run_job(&Executor::new(), &copy, false);
+            // A confirmation takes that comparison from the dry run of an earlier epoch.
+            let earlier = rng.random_bool(0.3).then(|| run_job(&executor, &states[states.len() / 2], false).0);
+            let inventory =
+                earlier.and_then(|output| output.get_inventory_comparison()).filter(|_| network.has_events_in_force());
+            let (mut actual, _) = run_job(&executor, network, inventory.is_some());
+            inventory.inspect(|comparison| actual.insert_inventory_comparison(comparison));
+            let [actual, expected] =
+                [actual, expected].map(|output| normalize_dry_run(output.finish(&job, network).unwrap()));
             assert_eq!(actual, expected, "epoch is {epoch}");
         }
     });

@@ -53,6 +53,7 @@ pub(crate) fn create_dry_run(
     assertions: &str,
 ) -> Job {
     let task = Task::DryRun {
+        skips_inventory: false,
         version: 1,
         sweep: None,
         base: base.cloned(),

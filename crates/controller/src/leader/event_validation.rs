@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use metaroute_analysis::Scenario;
 use metaroute_api::{ApiError, ApiResult};
-use metaroute_network::{Event, EventScript, Network, Phase, ScriptLine, ScriptLineKind};
+use metaroute_network::{Bindings, Event, EventScript, Network, Phase, ScriptLine, ScriptLineKind};
 use metaroute_policy::{Policy, compile, ir::CompiledPolicy, poll_cancellation};
 use metaroute_prover::is_accepted;
 
@@ -20,8 +20,25 @@ impl Intent {
     }
 
     /// Returns the policy that events must fit. A rollout that they do not fit fails its confirmation.
-    pub(super) fn compile_policy(&self) -> ApiResult<Arc<Policy>> {
+    fn compile_policy(&self) -> ApiResult<Arc<Policy>> {
         compile(&self.policy).map(Arc::new).map_err(ApiError::internal)
+    }
+}
+
+/// The last network that has passed [`Self::check_network`], with the policy and the values of its attributes.
+#[derive(Clone, Default)]
+pub(super) struct DeclarationChecker(Option<Arc<(Arc<Policy>, Network, Bindings)>>);
+
+impl DeclarationChecker {
+    /// Checks `network` against the policy of `intent`. After announcements and withdrawals, it binds only their attributes.
+    pub(super) fn check_network(&mut self, intent: &Intent, network: &Network) -> ApiResult<()> {
+        let last = self.0.as_deref().filter(|(policy, ..)| policy.sources == *intent.policy);
+        let policy = last.map_or_else(|| intent.compile_policy(), |(policy, ..)| Ok(policy.clone()))?;
+        let updated =
+            last.and_then(|(_, old, bindings)| network.update_origin_bindings(&policy.program, (old, bindings)));
+        let bindings = updated.map_or_else(|| network.bind(&policy.program), Ok).map_err(ApiError::bad_input)?;
+        self.0 = Some(Arc::new((policy, network.clone(), bindings)));
+        Ok(())
     }
 }
 
@@ -36,7 +53,8 @@ fn check_batches(script: &EventScript, mut scenario: Scenario) -> ApiResult<()> 
         poll_cancellation();
         scenario.apply_phase(&script.file, &Phase { steps: steps.to_vec() })?;
         if let Some(step) = steps.iter().rfind(|step| !keeps_model_valid(step)) {
-            check_declarations(scenario.policy.load_policy(), &scenario.network)
+            // The engine refuses nothing that binds.
+            (scenario.network.bind(&scenario.policy.load_policy().program))
                 .map_err(|error| ApiError::bad_input(format!("{}:{}: {error}", script.file, step.line)))?;
         }
     }
@@ -46,9 +64,4 @@ fn check_batches(script: &EventScript, mut scenario: Scenario) -> ApiResult<()> 
 /// Only new attribute values can violate a declaration.
 pub(super) fn has_attributes(event: &Event) -> bool {
     matches!(event, Event::LinkSet { .. } | Event::Announce { .. })
-}
-
-/// Binds the attributes as a worker does. The engine refuses nothing else.
-pub(super) fn check_declarations(policy: &Policy, network: &Network) -> ApiResult<()> {
-    network.bind(&policy.program).map(drop).map_err(ApiError::bad_input)
 }

@@ -9,7 +9,7 @@ use metaroute_protocol::{Blob, EventHistory, InjectReport, InjectRequest};
 
 use super::acknowledgments::{check_connections, check_health};
 use super::action_records::plan_record;
-use super::event_validation::{check_declarations, has_attributes};
+use super::event_validation::{DeclarationChecker, has_attributes};
 use super::writes::WriteAction;
 use super::{Leader, Response};
 use crate::state::{Change, Fingerprint, format_injection_key};
@@ -30,6 +30,13 @@ pub(super) struct InjectionBatch {
     requests: Vec<(String, Fingerprint)>,
     /// Their entries in the history.
     records: Vec<Change>,
+    checker: DeclarationChecker,
+}
+
+impl InjectionBatch {
+    pub(super) fn new(checker: DeclarationChecker) -> Self {
+        Self { checker, ..Self::default() }
+    }
 }
 
 impl Leader {
@@ -81,7 +88,7 @@ impl Leader {
         if request.reset {
             network.reset_events();
         }
-        match self.apply_events(&mut network, request) {
+        match self.apply_events(&mut network, request, &mut batch.checker) {
             // The earlier requests of the batch may be the cause, and they may never be committed.
             Err(_) if batch.network.is_some() => return Ok(()),
             result => result?,
@@ -98,20 +105,26 @@ impl Leader {
         Ok(())
     }
 
-    fn apply_events(&self, network: &mut Network, request: &InjectRequest) -> ApiResult<()> {
+    fn apply_events(
+        &self,
+        network: &mut Network,
+        request: &InjectRequest,
+        checker: &mut DeclarationChecker,
+    ) -> ApiResult<()> {
         for event in &request.events {
             network.apply(event).map_err(|problem| ApiError::bad_input(format!("event `{event}`: {problem}")))?;
         }
         if request.reset || request.events.iter().any(has_attributes) {
-            check_declarations(&*self.get_intent()?.compile_policy()?, network)?;
+            checker.check_network(&*self.get_intent()?, network)?;
         }
         Ok(())
     }
 
     pub(super) fn append_batch(
         &mut self,
-        InjectionBatch { network, has_reset, events, requests, records }: InjectionBatch,
+        InjectionBatch { network, has_reset, events, requests, records, checker }: InjectionBatch,
     ) {
+        self.declaration_checker = checker;
         let Some(intent) = network.and(self.intent.clone()) else { return };
         let mut history = if has_reset { EventHistory::default() } else { intent.history.clone() };
         let patch = self.apply_snapshot(intent.reference.inventory, &mut history);

@@ -97,16 +97,22 @@ impl Intent {
 
     /// Builds the intent after a replacement of the inventory. Events in force stay if they still apply.
     pub(crate) fn replace_inventory(current: Option<&Self>, state: &State, inventory: Blob) -> ApiResult<Self> {
-        let mut network: Network = inventory.decode_shared().map_err(ApiError::internal)?;
-        let events = current.map(|current| current.network.list_events_in_force()).unwrap_or_default();
+        let network: Network = inventory.decode_shared().map_err(ApiError::internal)?;
+        let copy = current.and_then(|current| network.copy_route_events(&current.network));
+        let (has_route_events, mut network) = (copy.is_some(), copy.unwrap_or(network));
+        let list_events = if has_route_events { Network::list_topology_events } else { Network::list_events_in_force };
+        let events = current.map(|current| list_events(&current.network)).unwrap_or_default();
         let events = events.into_iter().flat_map(Event::split_assignments);
         let dropped = Vec::from_iter(events.filter(|event| network.apply(event).is_err()));
         let warning = dropped.first().map(|first| {
             format!("{} events in force do not apply to the new inventory and end, such as `{first}`", dropped.len())
         });
         let mut blobs = current.map(|current| current.blobs.clone()).unwrap_or_default();
-        let name = current.map(|current| current.state_name).unwrap_or_default();
-        let history = EventHistory::from_network(&network, name.derive(inventory.id()));
+        let name = current.map(|current| current.state_name).unwrap_or_default().derive(inventory.id());
+        let history = match current.filter(|_| has_route_events) {
+            Some(current) => current.history.replace_topology(&network, name).map_err(ApiError::internal)?,
+            None => EventHistory::from_network(&network, name),
+        };
         let event_batches = history.list_blobs().map(|blob| blobs.insert(blob.clone())).collect();
         let snapshots = current.and_then(|current| current.history.get_snapshot()).zip(history.get_snapshot());
         Ok(Self {
@@ -140,6 +146,11 @@ impl Intent {
     pub(super) fn differs_only_in_events(&self, other: &Self) -> bool {
         let get_basis = |of: &Self| (of.version, of.reference.inventory, of.worker_count);
         get_basis(self) == get_basis(other) && self.assertions == other.assertions && self.placement == other.placement
+    }
+
+    /// Whether events alone have led from `old` to this intent.
+    pub(crate) fn follows_events_of(&self, old: &Self) -> bool {
+        self.epoch >= old.epoch && self.differs_only_in_events(old)
     }
 
     /// Returns true if a verdict on this intent holds in `state`.
@@ -227,9 +238,10 @@ impl Intent {
         sweep: Option<SweepQuery>,
     ) -> JobPlan {
         let base = (self.version > 0).then(|| self.policy.clone());
+        let (version, overrides) = (self.version + 1, overrides.clone());
         self.plan_job(
             policy,
-            Task::DryRun { version: self.version + 1, sweep, base, events, assertions, overrides: overrides.clone() },
+            Task::DryRun { version, sweep, base, events, assertions, overrides, skips_inventory: false },
         )
     }
 }

@@ -83,6 +83,7 @@ pub struct Leader {
     published: Publication,
     folding: Folding,
     networks: Arc<NetworkCache>,
+    declaration_checker: event_validation::DeclarationChecker,
     is_appending: bool,
     /// False while only repeated statuses and messages about jobs have arrived since the last poll.
     has_changes: bool,
@@ -122,6 +123,7 @@ impl Leader {
             published: Publication::default(),
             folding: Folding::default(),
             networks: options.environment.get_network_cache(),
+            declaration_checker: Default::default(),
             is_appending: false,
             unconfirmed: Vec::new(),
             confirming: None,

@@ -71,7 +71,8 @@ impl AdminAction {
 
 impl Leader {
     pub(super) fn advance_writes(&mut self) {
-        let (mut batch, mut submissions) = (InjectionBatch::default(), SubmissionBatch::default());
+        let (mut batch, mut submissions) =
+            (InjectionBatch::new(take(&mut self.declaration_checker)), SubmissionBatch::default());
         for mut pending in take(&mut self.writes) {
             match self.plan_write(&mut pending, &mut batch, &submissions) {
                 Ok(WriteAction::Append(mut changes)) => {

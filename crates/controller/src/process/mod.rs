@@ -53,6 +53,8 @@ struct Controller {
     consensus: Consensus<State>,
     change_index: Arc<ChangeIndex>,
     networks: Arc<NetworkCache>,
+    /// Of the last snapshot, while a request uses it.
+    newest_intent: std::sync::Mutex<std::sync::Weak<crate::leader::Intent>>,
     admission: admission::Admission,
     rollout_admission: admission::Admission,
     delegation: delegation::Delegation,
@@ -124,6 +126,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         consensus,
         change_index: Default::default(),
         networks: Default::default(),
+        newest_intent: Default::default(),
         admission: Default::default(),
         rollout_admission: admission::Admission::new(crate::leader::MAX_ROLLOUT_COUNT),
         delegation: Default::default(),

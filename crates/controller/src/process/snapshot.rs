@@ -8,7 +8,7 @@ use crate::state::State;
 use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
 use metaroute_policy::{Sources, catch_panic, time_stage};
 use metaroute_protocol::{Blob, Verdict, VerdictState};
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard, PoisonError, Weak};
 
 /// The committed state at one instant. Later commits change nothing that it returns.
 #[derive(Clone)]
@@ -22,13 +22,27 @@ impl Controller {
     /// Returns a snapshot that includes every change confirmed to any client.
     pub(super) async fn fetch_snapshot(self: &Arc<Self>) -> ApiResult<Snapshot> {
         match self.call_leader(&Caller::default(), Request::GetIntent).await? {
-            Response::Intent(intent, state) => Ok(Snapshot { controller: self.clone(), intent, state }),
+            Response::Intent(intent, state) => {
+                *self.lock_newest_intent() = Arc::downgrade(&intent);
+                Ok(Snapshot { controller: self.clone(), intent, state })
+            }
             _ => Err(ApiError::internal("expected a response of the kind Response::Intent")),
         }
+    }
+
+    fn lock_newest_intent(&self) -> MutexGuard<'_, Weak<Intent>> {
+        self.newest_intent.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Snapshot {
+    /// Returns the intent with the events of the newest snapshot. Concurrent dry runs then reach the workers in the order of
+    /// their epochs, and most have the same one.
+    pub(super) fn get_newest_intent(&self) -> Arc<Intent> {
+        let newest = self.controller.lock_newest_intent().upgrade();
+        newest.filter(|newest| newest.follows_events_of(&self.intent)).unwrap_or_else(|| self.intent.clone())
+    }
+
     /// Merges `edit` into this snapshot's version and proves the result. It blocks on the disk, and may take seconds.
     pub(super) fn resolve_edit(&self, edit: Edit) -> ApiResult<ResolvedEdit> {
         let merged = edit.merge_into(self.get_history(), self.intent.version)?;

@@ -140,7 +140,7 @@ fn plan_verdict(snapshot: &Snapshot, author: String, request: VerifyRequest) -> 
                 return Ok(Step { verdict, plan: None });
             }
         }
-        let mut intent = snapshot.intent.clone();
+        let mut intent = snapshot.get_newest_intent();
         if let Some(inventory) = inventory {
             intent = Intent::replace_inventory(Some(&intent), &snapshot.state, inventory)?.into();
         }

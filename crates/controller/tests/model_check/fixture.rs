@@ -132,6 +132,7 @@ pub(crate) fn compute_digest(configuration: &Configuration, fetch_blobs: impl Fn
         let network = NetworkCache::default().load_network(&configuration.network, &blobs).unwrap();
         let (events, assertions) = Default::default();
         let task = metaroute_analysis::Task::DryRun {
+            skips_inventory: false,
             version: configuration.version,
             sweep: None,
             base: None,

@@ -1,6 +1,6 @@
 //! The classes of a model, from those of an earlier one.
 
-use super::{Class, ClassId, Classes, SignatureId, find_signatures, merge_profiles};
+use super::{Class, ClassId, Classes, SignatureId, create_profile_merger, find_signatures};
 use crate::graph::Graph;
 use crate::{IndexSet, Model};
 use foldhash::{HashMap, HashSet};
@@ -44,8 +44,9 @@ impl Classes {
         let mut map = SignatureMap::new(model, destinations, old_model, old);
         let has_same_originations = model.network().shares_originations_with(old_model.network());
         let has_same_profiles = || {
+            let list_ids = |model| (0..old_model.bindings().profile_count() as u32).map(create_profile_merger(model));
             model.bound.translator.has_same_attributes(&old_model.bound.translator)
-                || merge_profiles(model) == old.profiles
+                || list_ids(model).eq(list_ids(old_model))
         };
         let classes = if old.has_destinations(destinations) && has_same_originations && has_same_profiles() {
             if map.covered_indexes.is_empty() {
@@ -105,7 +106,7 @@ impl<'a> SignatureMap<'a> {
             is_changed[old.assignments[get_position(destinations[index])].index()] = true;
             replacement_ids.insert(destinations[index], id);
         }
-        let (mut classes, mut ids) = (Classes { profiles: old.profiles.clone(), ..Classes::default() }, 0..0);
+        let (mut classes, mut ids) = (Classes::default(), 0..0);
         let mut members = Vec::new();
         for run in old.classes.chunk_by(|left, right| left.origins == right.origins) {
             poll_cancellation();

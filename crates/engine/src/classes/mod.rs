@@ -8,7 +8,7 @@ pub(crate) use exceptions::Exception;
 use crate::graph::Graph;
 use crate::{Findings, IndexSet, Model, Totals};
 use itertools::Itertools;
-use metaroute_network::DestinationId;
+use metaroute_network::{DestinationId, ProfileId};
 use metaroute_policy::ir::TupleSet;
 use metaroute_policy::{Fact, PrefixList, Scope, Signature, Signatures, poll_cancellation};
 use rayon::prelude::*;
@@ -37,8 +37,6 @@ pub struct Classes {
     assignments: Vec<ClassId>,
     /// The distinct signatures of the destinations in the prefix lists of the policy.
     signatures: IndexSet<Signature>,
-    /// The result of [`merge_profiles`].
-    profiles: Arc<[u32]>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,22 +65,21 @@ impl Classes {
 
     /// Returns the classes without `positions`, `assignments` and `signatures`.
     fn partition(model: &Model, destinations: &[DestinationId], signatures: &[SignatureId]) -> Self {
-        let (network, profiles) = (model.network(), merge_profiles(model));
+        let (network, mut merge_profile) = (model.network(), create_profile_merger(model));
         let (mut by_origin_set, mut distinct_origins) = (vec![None; network.origin_set_count()], TupleSet::default());
         let create_entry = |(&destination, &signature): (&DestinationId, &SignatureId)| {
             poll_cancellation();
             let origins = *by_origin_set[network.get_origin_set(destination) as usize].get_or_insert_with(|| {
                 let live =
                     network.get_originations(destination).iter().filter(|entry| network.is_router_live(entry.router));
-                distinct_origins.intern_tuple(
-                    live.map(|entry| u64::from(entry.router.0) << 32 | u64::from(profiles[entry.profile as usize])),
-                )
+                let items = live.map(|entry| u64::from(entry.router.0) << 32 | u64::from(merge_profile(entry.profile)));
+                distinct_origins.intern_tuple(SmallVec::<[_; 8]>::from_iter(items).iter().copied())
             });
             (origins, (signature, destination))
         };
         let mut entries = destinations.iter().zip(signatures).map(create_entry).collect_vec();
         entries.sort_by_key(|&(origins, _)| origins);
-        let (mut classes, mut members) = (Self { profiles, ..Self::default() }, Vec::new());
+        let (mut classes, mut members) = (Self::default(), Vec::new());
         for entries in entries.chunk_by(|left, right| left.0 == right.0) {
             members.splice(.., entries.iter().map(|&(_, member)| member));
             classes.push_classes(model, entries[0].0, &mut members);
@@ -217,11 +214,14 @@ fn find_signatures<'a>(
     )
 }
 
-/// Returns an id for each origin profile, equal for profiles that differ only in attributes that the policy ignores.
-fn merge_profiles(model: &Model) -> Arc<[u32]> {
+/// Returns a function that gives equal ids to the origin profiles that differ only in attributes that the policy ignores.
+fn create_profile_merger(model: &Model) -> impl FnMut(ProfileId) -> u32 {
     let attributes = model.declarations().attributes.iter().positions(|attribute| attribute.scope == Scope::Origin);
-    let (bindings, mut distinct_values) = (model.bindings(), TupleSet::default());
-    let get_id =
-        |profile| distinct_values.intern_tuple(attributes.clone().map(|id| bindings.get_origin_value(id, profile)));
-    (0..bindings.profile_count() as u32).map(get_id).collect()
+    let (columns, mut distinct_values) =
+        (attributes.map(|id| model.bindings().get_column(id)).collect_vec(), TupleSet::default());
+    let mut ids = vec![None; model.bindings().profile_count()];
+    move |profile| {
+        let values = columns.iter().map(|column| column[profile as usize]);
+        *ids[profile as usize].get_or_insert_with(|| distinct_values.intern_tuple(values))
+    }
 }

@@ -47,8 +47,9 @@ impl Functions {
         };
         let build_range = |register| {
             let has_same_range = |Change { old, .. }: &&Change| {
-                let get_columns = |id| [policy, &old.bound].map(|policy| policy.bindings.get_column(id));
-                Arc::ptr_eq(&policy.translator, &old.bound.translator)
+                let get_columns = |id| [policy, &old.bound].map(|policy| policy.bindings.get_value_set(id));
+                (Arc::ptr_eq(&policy.translator, &old.bound.translator)
+                    && policy.network.shares_attributes_with(old.network()))
                     || policy.translator.has_same_origin_range(&old.bound.translator, register, get_columns)
             };
             match change.filter(has_same_range) {

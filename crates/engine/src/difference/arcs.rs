@@ -143,7 +143,7 @@ pub(super) fn is_usable(model: &Model, arc: ArcId) -> bool {
 /// Returns for each arc whether its state, its inputs or its statements may differ.
 fn find_candidate_arcs(&Change { old, translation, .. }: &Change, new: &Model) -> Vec<bool> {
     let arc_count = new.network().arc_count();
-    if !old.network().shares_state_with(new.network()) {
+    if !old.network().shares_links_with(new.network()) {
         return vec![true; arc_count];
     }
     // An arc with the same statements can be closed in only one of two layouts.

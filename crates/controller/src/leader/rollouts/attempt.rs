@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use metaroute_analysis::JobOutput;
+use metaroute_analysis::{InventoryComparison, JobOutput, Task};
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_network::EventScript;
 use metaroute_policy::catch_panic;
@@ -64,6 +64,8 @@ pub(super) struct Attempt {
     /// When `plan` was made.
     basis: Basis,
     pub(super) verdict: Option<ApiResult<Verdict>>,
+    /// Of `plan`, if events were in force.
+    pub(super) inventory_comparison: Option<InventoryComparison>,
     pub(super) confirmation: Option<Confirmation>,
     /// Set after a segment with this rollout has failed its confirmation, to find the cause.
     pub(super) starts_segment: bool,
@@ -243,7 +245,7 @@ impl Attempt {
             intent.epoch >= self.min_epoch && context.intent.is_some_and(|newest| intent.differs_only_in_events(newest))
         };
         let intent = earlier.filter(is_usable).or(context.intent);
-        let plan = self.start_dry_run(&Context { intent, ..*context }, rollout, &parent, actions);
+        let plan = self.start_dry_run(&Context { intent, ..*context }, rollout, (&parent, false), actions);
         self.is_repeated |= self.plan.is_some();
         self.set_verdict(plan.as_ref().err().cloned().map(Err));
         (self.proposal, self.confirmation) = (None, None);
@@ -255,12 +257,12 @@ impl Attempt {
         &self,
         context: &Context,
         rollout: &Rollout,
-        parent: &Parent,
+        (parent, skips_inventory): (&Parent, bool),
         actions: &mut Vec<Action>,
     ) -> ApiResult<JobPlan> {
         let (request_id, author) = (rollout.request_id.clone(), rollout.author.clone());
         actions.push(Action::CancelDryRun { request_id: request_id.clone() });
-        let plan = catch_panic(|| self.plan_dry_run(context, rollout, parent))??;
+        let plan = catch_panic(|| self.plan_dry_run(context, rollout, (parent, skips_inventory)))??;
         actions.push(Action::StartDryRun { request_id, author, plan: plan.clone().into() });
         Ok(plan)
     }
@@ -276,6 +278,7 @@ impl Attempt {
         match &mut self.confirmation {
             Some(confirmation) => confirmation.finish_dry_run(resolution.verdict.clone(), output),
             None => {
+                self.inventory_comparison = output.as_ref().ok().and_then(JobOutput::get_inventory_comparison);
                 let verdict = output.and_then(|output| plan.build_verdict(resolution.verdict.clone(), output));
                 self.set_verdict(Some(verdict));
             }
@@ -302,24 +305,29 @@ impl Attempt {
         self.get_resolution().inventory.is_some()
     }
 
-    fn plan_dry_run(&self, context: &Context, rollout: &Rollout, parent: &Parent) -> ApiResult<JobPlan> {
+    fn plan_dry_run(
+        &self,
+        context: &Context,
+        rollout: &Rollout,
+        (parent, skips_inventory): (&Parent, bool),
+    ) -> ApiResult<JobPlan> {
         let intent: Arc<Intent> = match self.get_resolution().inventory.clone() {
             Some(inventory) => {
                 Intent::replace_inventory(context.intent.map(AsRef::as_ref), context.state, inventory)?.into()
             }
             None => context.intent.cloned().ok_or_else(|| ApiError::internal("the first rollout has no inventory"))?,
         };
-        let mut base = intent.clone();
-        if let Parent::Queued(parent) = parent {
-            Arc::make_mut(&mut base).policy = Arc::new(decode_blob(parent)?);
-        }
-        let policy = Arc::new(decode_blob(self.get_policy())?);
-        let assertions =
-            intent.parse_change_assertions(None, &policy, &self.get_resolution().verdict, &EventScript::default())?;
-        let mut plan = base.plan_dry_run(policy, EventScript::default(), assertions, &rollout.overrides, None);
-        // The job is encoded, so the plan need not keep the parent's files.
-        plan.intent = intent;
-        Ok(plan)
+        let base = match parent {
+            Parent::Queued(parent) => Some(Arc::new(decode_blob(parent)?)),
+            Parent::Version(_) => (intent.version > 0).then(|| intent.policy.clone()),
+        };
+        let (policy, events) = (Arc::new(decode_blob(self.get_policy())?), EventScript::default());
+        let assertions = intent.parse_change_assertions(None, &policy, &self.get_resolution().verdict, &events)?;
+        let (version, overrides) = (intent.version + 1, rollout.overrides.clone());
+        Ok(intent.plan_job(
+            policy,
+            Task::DryRun { version, base, events, assertions, overrides, sweep: None, skips_inventory },
+        ))
     }
 
     pub(super) fn get_policy(&self) -> &Blob {

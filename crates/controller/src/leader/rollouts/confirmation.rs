@@ -2,8 +2,9 @@
 //!
 //! Only the last version of a batch ever runs. So consecutive members with the same overrides, a *segment*, are compared as one
 //! change. Workers derive both sides from the routes of the earlier dry runs, and converge only what the events have changed.
+//! Each member has passed the comparison with no events, so that is not repeated.
 
-use metaroute_analysis::JobOutput;
+use metaroute_analysis::{InventoryComparison, JobOutput};
 use metaroute_api::ApiResult;
 use metaroute_protocol::{Verdict, VerdictState};
 
@@ -19,11 +20,16 @@ pub(super) struct Confirmation {
     epoch: u64,
     /// `None` if `verdict` is the error of its planning.
     plan: Option<JobPlan>,
+    /// Of the last member. It completes `verdict`.
+    inventory_comparison: Option<InventoryComparison>,
     verdict: Option<ApiResult<Verdict>>,
 }
 
 impl Confirmation {
-    pub(super) fn finish_dry_run(&mut self, check: Verdict, output: ApiResult<JobOutput>) {
+    pub(super) fn finish_dry_run(&mut self, check: Verdict, mut output: ApiResult<JobOutput>) {
+        if let (Ok(output), Some(comparison)) = (&mut output, &self.inventory_comparison) {
+            output.insert_inventory_comparison(comparison);
+        }
         self.verdict = self.plan.as_ref().map(|plan| plan.build_verdict(check, output?));
     }
 }
@@ -65,9 +71,12 @@ impl RolloutQueue {
         let attempt = self.get_attempt_mut(last);
         let is_current = |confirmation: &&Confirmation| confirmation.epoch == epoch && confirmation.parent == parent;
         let Some(confirmation) = attempt.confirmation.as_ref().filter(is_current) else {
-            let plan = attempt.start_dry_run(context, last, &parent, actions);
+            let inventory_comparison = attempt.inventory_comparison.clone();
+            // The verdict of a single rollout is stored, and must have every state.
+            let skips_inventory = segment.len() > 1 || inventory_comparison.is_some();
+            let plan = attempt.start_dry_run(context, last, (&parent, skips_inventory), actions);
             let verdict = plan.as_ref().err().cloned().map(Err);
-            attempt.confirmation = Some(Confirmation { parent, epoch, plan: plan.ok(), verdict });
+            attempt.confirmation = Some(Confirmation { parent, epoch, plan: plan.ok(), inventory_comparison, verdict });
             return false;
         };
         match &confirmation.verdict {
