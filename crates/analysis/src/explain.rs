@@ -12,7 +12,7 @@ use crate::{
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Table};
-use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, Network, RouterId, SESSION_WITHDRAWAL};
 use metaroute_policy::{EXIT_NAME, Program, Weight};
 use metaroute_selector::{find_covering_destinations, find_prefixes_within};
 use std::{
@@ -205,6 +205,9 @@ impl Routes<'_> {
                 Ok(value) => {
                     weight = Some(value);
                     (CandidateOutcome::Selected, "selected".into())
+                }
+                Err(SESSION_WITHDRAWAL) => {
+                    (CandidateOutcome::NoRoute, "the neighbor has withdrawn the prefix on this session".into())
                 }
                 Err(prohibition) => {
                     let source = source.insert(self.evaluator.locate_source(prohibition.span));

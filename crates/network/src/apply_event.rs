@@ -25,6 +25,12 @@ impl Network {
                 self.edit_originations(event, *prefix, |network| network.announce_prefix(*prefix, router, attributes))
             }
             Event::Isolate { attribute, values } => self.isolate_routers(event, attribute, values),
+            Event::WithdrawOnSession { prefix, router, neighbor } => {
+                self.set_session_withdrawal((*prefix, router, neighbor), true)
+            }
+            Event::AnnounceOnSession { prefix, router, neighbor } => {
+                self.set_session_withdrawal((*prefix, router, neighbor), false)
+            }
             Event::Heal => {
                 let faults = self.faults.make_mut();
                 faults.is_link_cut.fill(false);

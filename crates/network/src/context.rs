@@ -2,7 +2,10 @@
 
 use crate::{ArcId, Bindings, Network, Origination, ReceiveContext};
 use ipnet::IpNet;
-use metaroute_policy::{Context, Operand, PrefixListId, Program, Prohibition, Value, Weight};
+use metaroute_policy::{Context, Operand, PrefixListId, Program, Prohibition, Span, Value, Weight};
+
+/// The prohibition of a prefix that an event has withdrawn on a session. No rule has an empty span.
+pub const SESSION_WITHDRAWAL: Prohibition = Prohibition { span: Span { file: 0, start: 0, end: 0 } };
 
 /// The context of an extension over `arc`. `bindings` is `network.bind(program)`.
 #[derive(Clone, Copy)]
@@ -39,6 +42,9 @@ impl Context for ArcContext<'_> {
     }
 
     fn complete_extension(&self, mut weight: Weight) -> Result<Weight, Prohibition> {
+        if self.network.is_withdrawn(&self.prefix, self.arc) {
+            return Err(SESSION_WITHDRAWAL);
+        }
         if let Some(bound) = self.bindings.find_session_overlay().filter(|_| self.network.is_session(self.arc)) {
             let span = self.program.components[bound.overlay.distance].span;
             bound.set_distance(self.network.get_receiver(self.arc), &mut weight).ok_or(Prohibition { span })?;

@@ -38,7 +38,7 @@ impl Network {
         let arcs = origins.filter(move |&origin| overlay.is_some_and(|overlay| overlay.is_external(origin)));
         arcs.flat_map(|origin| self.get_incoming_arcs(origin))
             .map(|arc| arc.reverse())
-            .filter(|&arc| self.is_arc_up(arc))
+            .filter(move |&arc| self.is_arc_up(arc) && !self.list_withdrawn_arcs(destination).any(|other| other == arc))
     }
 
     /// Returns the arcs whose route to `destination` is eliminated. `extend` is [`Program::extend`], or a faster equivalent.

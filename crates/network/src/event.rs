@@ -37,6 +37,20 @@ pub enum Event {
     Isolate { attribute: String, values: Vec<String> },
     /// Ends every isolate.
     Heal,
+    /// `router` stops offering `prefix` to `neighbor`, over any link or session, whether it originates or learns the route.
+    WithdrawOnSession {
+        #[schema(value_type = String)]
+        prefix: IpNet,
+        router: String,
+        neighbor: String,
+    },
+    /// Undoes `WithdrawOnSession`.
+    AnnounceOnSession {
+        #[schema(value_type = String)]
+        prefix: IpNet,
+        router: String,
+        neighbor: String,
+    },
 }
 
 pub(crate) const CANARY_USAGE: &str = "canary POLICY_FILE at ATTRIBUTE=VALUE[,VALUE...]";
@@ -46,8 +60,8 @@ const USAGES: [&str; 12] = [
     "link-set ROUTER NEIGHBOR ATTRIBUTE=VALUE...",
     "router-crash ROUTER",
     "router-restart ROUTER",
-    "withdraw PREFIX [ROUTER]",
-    "announce PREFIX ROUTER [ATTRIBUTE=VALUE...]",
+    "withdraw PREFIX [ROUTER [NEIGHBOR]]",
+    "announce PREFIX ROUTER [NEIGHBOR | ATTRIBUTE=VALUE...]",
     "isolate ATTRIBUTE=VALUE[,VALUE...]",
     "heal",
     "rollout POLICY_FILE",
@@ -86,6 +100,11 @@ impl<'a> Arguments<'a> {
         self.take_word().map(str::to_owned)
     }
 
+    /// Takes a name, unless nothing remains or an assignment does.
+    fn take_optional_name(&mut self) -> Result<Option<String>, Problem> {
+        (!self.remaining.is_empty() && !self.remaining.contains('=')).then(|| self.take_name()).transpose()
+    }
+
     /// Takes `NAME=VALUE`. The value ends before the next `NAME=`, so it may contain spaces.
     fn take_assignment(&mut self) -> Result<(String, String), Problem> {
         let (name, rest) = self.remaining.split_once('=').ok_or_else(|| self.create_error())?;
@@ -116,14 +135,15 @@ impl<'a> Arguments<'a> {
             },
             "router-crash" => Event::RouterCrash { router: self.take_name()? },
             "router-restart" => Event::RouterRestart { router: self.take_name()? },
-            "withdraw" => Event::Withdraw {
-                prefix: parse_prefix(self.take_word()?)?,
-                router: (!self.remaining.is_empty()).then(|| self.take_name()).transpose()?,
-            },
-            "announce" => Event::Announce {
-                prefix: parse_prefix(self.take_word()?)?,
-                router: self.take_name()?,
-                attributes: self.take_assignments(0)?,
+            "withdraw" => {
+                match (parse_prefix(self.take_word()?)?, self.take_optional_name()?, self.take_optional_name()?) {
+                    (prefix, Some(router), Some(neighbor)) => Event::WithdrawOnSession { prefix, router, neighbor },
+                    (prefix, router, _) => Event::Withdraw { prefix, router },
+                }
+            }
+            "announce" => match (parse_prefix(self.take_word()?)?, self.take_name()?, self.take_optional_name()?) {
+                (prefix, router, Some(neighbor)) => Event::AnnounceOnSession { prefix, router, neighbor },
+                (prefix, router, None) => Event::Announce { prefix, router, attributes: self.take_assignments(0)? },
             },
             "isolate" => {
                 let (attribute, values) = self.take_assignment()?;
@@ -187,6 +207,12 @@ impl fmt::Display for Event {
             }
             Self::Isolate { attribute, values } => write!(formatter, "isolate {attribute}={}", values.join(",")),
             Self::Heal => formatter.write_str("heal"),
+            Self::WithdrawOnSession { prefix, router, neighbor } => {
+                write!(formatter, "withdraw {prefix} {router} {neighbor}")
+            }
+            Self::AnnounceOnSession { prefix, router, neighbor } => {
+                write!(formatter, "announce {prefix} {router} {neighbor}")
+            }
         }
     }
 }

@@ -16,7 +16,9 @@ enum RouteEvent {
 impl Network {
     /// Returns true if the current state differs from the files.
     pub fn has_events_in_force(&self) -> bool {
-        self.count_route_events() > 0 || !self.list_topology_events().is_empty()
+        self.count_route_events() > 0
+            || self.has_session_withdrawals()
+            || !self.list_link_and_router_events().is_empty()
     }
 
     /// Returns the number of announcements and withdrawals in force, in constant time.
@@ -26,9 +28,10 @@ impl Network {
 
     /// Returns the text of the events in force, with only the first announcements and withdrawals, and the number of all.
     pub fn summarize_events(&self) -> (Vec<String>, usize) {
-        let events = self.list_topology_events();
-        let count = events.len() + self.count_route_events();
-        let listed = self.list_all_route_events().take(self.count_route_events().min(MAX_LISTED_ROUTE_EVENT_COUNT));
+        let events = self.list_link_and_router_events();
+        let route_count = self.count_route_events() + self.faults.session_withdrawals.len();
+        let count = events.len() + route_count;
+        let listed = self.list_prefix_events().take(route_count.min(MAX_LISTED_ROUTE_EVENT_COUNT));
         (events.into_iter().chain(listed).map(|event| event.to_string()).collect(), count)
     }
 
@@ -87,11 +90,15 @@ impl Network {
     ///
     /// Its length is bounded by the size of the network, whatever the number of events applied.
     pub fn list_events_in_force(&self) -> Vec<Event> {
-        self.list_topology_events().into_iter().chain(self.list_all_route_events()).collect()
+        self.list_link_and_router_events().into_iter().chain(self.list_prefix_events()).collect()
     }
 
-    /// Lists the events in force of the links and the routers.
+    /// Lists the events in force that change no origination. They apply only after those that do.
     pub fn list_topology_events(&self) -> Vec<Event> {
+        self.list_link_and_router_events().into_iter().chain(self.list_session_events()).collect()
+    }
+
+    fn list_link_and_router_events(&self) -> Vec<Event> {
         let mut events = Vec::new();
         if !self.faults.is_edited() && !self.arcs.is_edited() {
             return events;
@@ -148,9 +155,10 @@ impl Network {
     }
 
     /// They are in the order of the destinations, so the prefixes that they add get the same ids again.
-    fn list_all_route_events(&self) -> impl Iterator<Item = Event> {
+    fn list_prefix_events(&self) -> impl Iterator<Item = Event> {
         let destinations = self.list_destinations().take_while(|_| self.count_route_events() > 0);
-        destinations.filter(|&id| self.has_changed_originations(id)).flat_map(|id| self.list_route_events(id))
+        let changed = destinations.filter(|&id| self.has_changed_originations(id));
+        changed.flat_map(|id| self.list_route_events(id)).chain(self.list_session_events())
     }
 
     #[inline]

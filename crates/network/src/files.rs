@@ -170,6 +170,7 @@ impl Network {
             is_link_down: vec![false; link_count],
             is_link_cut: vec![false; link_count],
             isolates: Vec::new(),
+            session_withdrawals: Default::default(),
         };
         Ok(Self {
             routers: Arc::new(routers),

@@ -47,6 +47,7 @@ mod prefix;
 mod reload;
 mod routers;
 mod schema;
+mod session_withdrawals;
 mod sessions;
 mod table_dump;
 mod tables;
@@ -54,7 +55,7 @@ mod text;
 
 pub use bindings::Bindings;
 pub use bound_overlay::BoundOverlay;
-pub use context::{ArcContext, OriginContext};
+pub use context::{ArcContext, OriginContext, SESSION_WITHDRAWAL};
 pub use csv_file::{TableRow, parse_table, quote_ambiguous_file};
 pub use declaration::parse_integer;
 pub use demands::{Demand, Demands, Rate, format_target, to_mbps};

@@ -4,11 +4,12 @@ use crate::destinations::{OriginTable, Origination, PrefixTable};
 use crate::links::{ArcAttributes, Graph};
 use crate::overlay::Overlay;
 use crate::routers::Routers;
+use crate::session_withdrawals::SessionWithdrawal;
 use crate::{ArcId, Demands, DestinationId, Event, LinkId, OriginSetId, RouterId};
 use ipnet::IpNet;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use std::{net::IpAddr, sync::Arc};
+use std::{collections::BTreeSet, net::IpAddr, sync::Arc};
 
 /// The CSV files plus the events applied to them. A clone shares all parts until an event changes one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +31,9 @@ pub(crate) struct Faults {
     pub(crate) is_link_cut: Vec<bool>,
     /// The first isolate since the last heal, and each later one that cut another link.
     pub(crate) isolates: Vec<Event>,
+    /// Only networks without events are stored.
+    #[serde(skip)]
+    pub(crate) session_withdrawals: BTreeSet<SessionWithdrawal>,
 }
 
 /// Routers.
@@ -315,7 +319,8 @@ impl Network {
             && self.arcs.shares_value_with(&other.arcs)
     }
 
-    /// Returns true if both networks are from one inventory, apart from demands, and no event has changed a live origination between them.
+    /// Returns true if both networks are from one inventory, apart from demands, and no event has changed a live origination or a
+    /// withdrawal on a session between them.
     pub fn shares_originations_with(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.routers, &other.routers)
             && Arc::ptr_eq(&self.graph, &other.graph)
@@ -323,5 +328,6 @@ impl Network {
             && self.prefixes.shares_value_with(&other.prefixes)
             && self.origins.shares_value_with(&other.origins)
             && self.faults.is_router_crashed == other.faults.is_router_crashed
+            && self.faults.session_withdrawals == other.faults.session_withdrawals
     }
 }

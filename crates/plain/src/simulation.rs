@@ -160,6 +160,7 @@ impl<'a> Phase<'a> {
         let is_unchanged = |old: &Model| {
             self.has_same_links
                 && old.network().get_originations(destination) == rules.network.get_originations(destination)
+                && old.network().list_withdrawn_arcs(destination).eq(rules.network.list_withdrawn_arcs(destination))
         };
         let mut protocol = match self.find_previous(destination) {
             Some((old, table)) if is_unchanged(old) => {

@@ -65,7 +65,22 @@ fn try_generate_event(rng: &mut TestRng, schema: &Schema, network: &Network) -> 
             let value = network.get_router_attribute(routers.choose(rng)?, &attribute)?.to_owned();
             Event::Isolate { attribute, values: vec![value] }
         }
-        _ => network.is_isolated().then_some(Event::Heal)?,
+        _ if network.is_isolated() => Event::Heal,
+        _ => {
+            // An arc from an origin most often carries the route.
+            let (prefix, origin) =
+                (network.get_prefix(destination?), network.get_originations(destination?).choose(rng)?.router);
+            let withdrawn =
+                network.list_destinations().find_map(|id| Some((id, network.list_withdrawn_arcs(id).next()?)));
+            if let Some((id, arc)) = withdrawn.filter(|_| rng.random()) {
+                let (neighbor, router) = get_ends(arc);
+                return Some(Event::AnnounceOnSession { prefix: network.get_prefix(id), router, neighbor });
+            }
+            let is_any_sender = rng.random::<bool>();
+            let (neighbor, router) =
+                get_ends(arcs.filter(|&arc| is_any_sender || network.get_sender(arc) == origin).choose(rng)?);
+            Event::WithdrawOnSession { prefix, router, neighbor }
+        }
     })
 }
 

@@ -223,6 +223,7 @@ impl CauseFinder {
         self.evaluators[side].evaluate_path(destination, &path).map_err(|prohibition| {
             match self.evaluators[side].is_elimination(prohibition) {
                 true => Cause::Eliminated(side),
+                false if prohibition == metaroute_network::SESSION_WITHDRAWAL => Cause::MissingLink(side),
                 false => Cause::Prohibited(side, prohibition.span),
             }
         })

@@ -79,9 +79,9 @@ fn each_verdict_beside_a_feed_equals_that_on_a_network_that_shares_nothing() {
         ];
         let policies = policies.map(|action| {
             let text = format!(
-                "attribute router.region: symbol(64)  attribute origin.med: optional 0..100  attribute origin.origin_as: symbol(999)
+                "attribute router.region: symbol(64)  attribute origin.med: optional 0..100  attribute origin.class: symbol(9)
                  policy cost = distance(max = 999) {{
-                   originate if origin.med == absent or origin.origin_as == router.region then 0 else origin.med  extend {action} }}"
+                   originate if origin.med == absent or origin.class == \"peer\" then 0 else origin.med  extend {action} }}"
             );
             Arc::new(Sources::from_text("cost.mr", text))
         });

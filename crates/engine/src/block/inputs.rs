@@ -28,7 +28,7 @@ pub(super) struct Inputs {
     pub(super) originations: Vec<Word>,
     /// For each id from [`FIRST_FAILED_EXTENSION`] on: the real extension of an arc, and the lanes in which it has failed.
     pub(super) failed_extensions: Vec<(ExtensionId, LaneMask)>,
-    /// Each arc whose route `within` eliminates in a lane, with that lane.
+    /// Each arc whose route `within` eliminates or an event has withdrawn in a lane, with that lane.
     eliminations: Vec<(ArcId, LaneMask)>,
 }
 
@@ -97,6 +97,10 @@ impl Block {
         {
             let arcs = model.find_eliminated_arcs(classes.get_destinations(class)[0]);
             inputs.eliminations.extend(arcs.into_iter().map(|arc| (arc, 1 << lane)));
+        }
+        for (lane, &class) in class_ids.iter().enumerate().filter(|_| network.has_session_withdrawals()) {
+            let arcs = network.list_withdrawn_arcs(classes.get_destinations(class)[0]);
+            inputs.eliminations.extend(arcs.map(|arc| (arc, 1 << lane)));
         }
         let sets = inputs.sets.get_mut();
         sets.truncate(model.layout.constant_sets.len());

@@ -45,7 +45,7 @@ struct Class {
     start: u32,
     end: u32,
     signature: SignatureId,
-    /// Equal for the classes that have the same live originations, which are adjacent.
+    /// Equal for the classes that have the same live originations and withdrawals on sessions, which are adjacent.
     origins: u32,
     /// The sum of the digest factors of the destinations.
     prefix_hash: u64,
@@ -69,12 +69,20 @@ impl Classes {
         let (mut by_origin_set, mut distinct_origins) = (vec![None; network.origin_set_count()], TupleSet::default());
         let create_entry = |(&destination, &signature): (&DestinationId, &SignatureId)| {
             poll_cancellation();
-            let origins = *by_origin_set[network.get_origin_set(destination) as usize].get_or_insert_with(|| {
+            let mut intern_origins = || {
                 let live =
                     network.get_originations(destination).iter().filter(|entry| network.is_router_live(entry.router));
                 let items = live.map(|entry| u64::from(entry.router.0) << 32 | u64::from(merge_profile(entry.profile)));
-                distinct_origins.intern_tuple(SmallVec::<[_; 8]>::from_iter(items).iter().copied())
-            });
+                let withdrawn = network.list_withdrawn_arcs(destination).map(|arc| !u64::from(arc.0));
+                distinct_origins.intern_tuple(SmallVec::<[_; 8]>::from_iter(items.chain(withdrawn)).iter().copied())
+            };
+            let origins =
+                match network.has_session_withdrawals() && network.list_withdrawn_arcs(destination).next().is_some() {
+                    true => intern_origins(),
+                    false => {
+                        *by_origin_set[network.get_origin_set(destination) as usize].get_or_insert_with(intern_origins)
+                    }
+                };
             (origins, (signature, destination))
         };
         let mut entries = destinations.iter().zip(signatures).map(create_entry).collect_vec();

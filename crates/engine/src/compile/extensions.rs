@@ -170,6 +170,10 @@ impl Extensions {
         let members = layout.list_renumbered_members(&old.layout)?;
         let has_same_members = members.iter().all(|members| members.is_empty());
         let mut arcs = functions.list_changed_arcs(&old.functions, translation);
+        // The instruction of a withdrawal names its arc.
+        let [old_arcs, new_arcs] = [old.network(), &new.network].map(|network| network.collect_withdrawing_arcs());
+        (translation.is_identity() || old_arcs.is_empty()).then_some(())?;
+        arcs.extend(old_arcs.symmetric_difference(&new_arcs));
         if arcs.is_empty() && has_same_members && translation.is_identity() {
             return Some(old.extensions.clone());
         }
@@ -244,7 +248,8 @@ impl Extensions {
             (ArrayWriter::new(&mut arrays.0), ArrayWriter::new(&mut arrays.1), ArrayWriter::new(&mut arrays.2));
         let mut operand_bounds = base.map_or(vec![0; key_word_count], |(old, ..)| old.operand_bounds.clone());
         let (mut instructions, mut arc_operands) = (Vec::new(), vec![0; key_word_count]);
-        let mut indexes = Vec::with_capacity(part_count);
+        let (mut indexes, withdrawing_arcs) =
+            (Vec::with_capacity(part_count), policy.network.collect_withdrawing_arcs());
         for arc in arcs.into_iter().map(|arc| arc.index()) {
             arc_operands.fill(0);
             indexes.clear();
@@ -264,8 +269,11 @@ impl Extensions {
                 }
             }
             let (code, has_insertion) = (&mut fragments.code, insertion.bit != 0);
-            let last = policy.find_overlay_instruction(ArcId::from_index(arc));
-            let key = last.map_or(key, |last| compute_fingerprint(&(key, last))) ^ Fingerprint::from(has_insertion);
+            let withdrawal =
+                withdrawing_arcs.get(&ArcId::from_index(arc)).copied().map(Instruction::ProhibitEliminated);
+            let last = withdrawal.into_iter().chain(policy.find_overlay_instruction(ArcId::from_index(arc)));
+            let key = last.clone().fold(key, |key, last| compute_fingerprint(&(key, last)))
+                ^ Fingerprint::from(has_insertion);
             let id = if key == 0 { Some(Self::ADDITIVE) } else { code.extension_ids.get(key) }.unwrap_or_else(|| {
                 instructions.clear();
                 indexes

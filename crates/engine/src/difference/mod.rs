@@ -6,6 +6,7 @@ mod lists;
 mod originations;
 mod overlay;
 mod spread;
+mod withdrawals;
 
 use crate::compile::{PrefixInputs, Test};
 use crate::model::Change;
@@ -110,6 +111,7 @@ impl<'a> Difference<'a> {
         let lists = ListDifference::new([old, new], translation, &prefixes, &mut budget)?;
         let origins = originations::compare_originations(&change, destinations, &signatures, &lists);
         let mut difference = Self { models: [old, new], arcs, signatures, open_guards, lists, origins };
+        difference.add_session_withdrawals(&change, new, destinations);
         difference.add_rival_origins(&change, destinations);
         difference.add_distance_changes(&change, new, destinations);
         Some(difference)
