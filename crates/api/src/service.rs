@@ -154,6 +154,9 @@ pub trait ControlPlane: NetworkReader + ReviewPlane {
     /// Lists committed versions.
     async fn get_history(&self, query: HistoryQuery) -> ApiResult<History>;
 
+    /// Lists all events in force.
+    async fn list_events(&self, query: EventsQuery) -> ApiResult<EventList>;
+
     /// Returns the stored assertions.
     async fn get_assertions(&self) -> ApiResult<AssertionsFile>;
 

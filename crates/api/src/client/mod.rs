@@ -176,6 +176,11 @@ impl Client {
         self.query_json("/v1/history", &query)
     }
 
+    /// Lists all events in force.
+    pub fn list_events(&self, query: &EventsQuery) -> ApiResult<EventList> {
+        self.query_json("/v1/events", query)
+    }
+
     /// Returns the stored assertions.
     pub fn get_assertions(&self) -> ApiResult<AssertionsFile> {
         self.get_json("/v1/assertions")

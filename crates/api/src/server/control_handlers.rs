@@ -190,6 +190,12 @@ pub(super) async fn get_history(
     budgets.send_versions(plane.get_history(query?.0)).await
 }
 
+/// All events in force
+#[utoipa::path(get, path = "/v1/events", params(EventsQuery), responses((status = OK, body = EventList)))]
+pub(super) async fn list_events(plane: Plane, budgets: Budgets, query: QueryInput<EventsQuery>) -> ApiResult<Response> {
+    budgets.send_versions(plane.list_events(query?.0)).await
+}
+
 /// The stored assertions
 #[utoipa::path(get, path = "/v1/assertions", responses((status = OK, body = AssertionsFile)))]
 pub(super) async fn get_assertions(plane: Plane) -> ApiResult<Json<AssertionsFile>> {

@@ -93,6 +93,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::get_history))
         .routes(routes!(control::get_verdict))
         .routes(routes!(control::get_assertions))
+        .routes(routes!(control::list_events))
         .routes(routes!(control::get_regions))
         .routes(routes!(control::get_region))
         .routes(routes!(control::list_link_loads))

@@ -268,6 +268,10 @@ impl ControlPlane for MockController {
         refuse_operation()
     }
 
+    async fn list_events(&self, _: EventsQuery) -> ApiResult<EventList> {
+        Ok(EventList::default())
+    }
+
     async fn get_assertions(&self) -> ApiResult<AssertionsFile> {
         Ok(AssertionsFile::default())
     }

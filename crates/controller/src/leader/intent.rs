@@ -291,7 +291,7 @@ impl JobPlan {
             return Err(ApiError::internal("the job is not a dry run"));
         };
         report.warnings.extend(self.intent.warnings.iter().chain(&check.report.warnings).cloned());
-        let (events, event_count, events_hash) = self.intent.describe_events();
+        let (events, event_count, events_hash) = self.intent.record_judged_events();
         let verdict = Verdict {
             base_version: self.intent.version,
             events,

@@ -9,6 +9,7 @@ mod approvals;
 mod change_assertions;
 mod convergence;
 mod directives;
+mod event_list;
 mod event_validation;
 mod folding;
 mod injection;

@@ -284,6 +284,11 @@ impl ControlPlane for Service {
         run_computation(move || controller.read_history(query, true)).await
     }
 
+    async fn list_events(&self, query: EventsQuery) -> ApiResult<EventList> {
+        let intent = self.0.fetch_snapshot().await?.intent;
+        run_computation(move || intent.list_events(query.hash)).await
+    }
+
     async fn get_assertions(&self) -> ApiResult<AssertionsFile> {
         Ok(AssertionsFile { text: self.read_state().await?.assertions.clone() })
     }

@@ -62,3 +62,37 @@ fn a_stream_is_stored_as_it_arrives_and_up_to_its_first_invalid_line() {
         assert_eq!((output.status.code(), list_events()), (Some(2), json!(crashes[..end])));
     }
 }
+
+#[test]
+fn a_withdrawal_on_one_session_moves_traffic_and_the_listed_events_reproduce_an_earlier_verdict() {
+    let network = tempfile::tempdir().unwrap();
+    let files = [
+        ("routers.csv", "name\nedge\ndci\ncloud"),
+        ("links.csv", "router,neighbor,bandwidth_mbps\nedge,cloud,100\nedge,dci,40\ndci,cloud,100"),
+        ("destinations.csv", "prefix,router\n192.0.2.0/24,cloud\n198.51.100.0/24,cloud"),
+        ("demands.csv", "router,destination,mbps\nedge,192.0.2.0/24,70\nedge,198.51.100.0/24,50"),
+        ("hops.mr", "policy hops = distance(max = 255) { originate 0  extend add 1 }"),
+    ];
+    files.iter().for_each(|(name, text)| fs::write(network.path().join(name), text).unwrap());
+    let (directory, policy) = (network.path().to_owned(), network.path().join("hops.mr"));
+    let cluster = TestCluster::start_with_policy(network, &policy, 2);
+    let inject_events = |text: &str| cluster.run_json(0, &[&"inject", &cluster.write_file("events.txt", text)]);
+    let get_digest = |report: &Value| report["phases"].as_array().unwrap().last().unwrap()["forwarding_digest"].clone();
+
+    let events =
+        ["announce 203.0.113.0/24 dci", "withdraw 192.0.2.0/24 cloud edge", "withdraw 203.0.113.0/24 dci edge"];
+    let running = inject_events(&events.join("\n"));
+    let verdict = cluster.run_json(0, &[&"verify", &policy]);
+    assert_eq!(
+        (get_digest(&verdict), &verdict["phases"][0]["traffic"]["max_utilization"]),
+        (get_digest(&running), &json!(1.75))
+    );
+
+    assert_ne!(get_digest(&inject_events("announce 192.0.2.0/24 cloud edge")), get_digest(&running));
+    assert_eq!(cluster.run_json(0, &[&"events"])["events"], json!([events[0], events[2]]));
+    let listed = cluster.run_command(&[&"events", &"--hash", &verdict["events_hash"].as_str().unwrap()]);
+    let file = cluster.write_file("listed.txt", &listed.stdout);
+    let simulated = run_json(0, &[&"simulate", &policy, &"--network", &directory, &"--events", &file]);
+    assert_eq!(get_digest(&simulated), get_digest(&verdict));
+    assert_contains(&cluster.run_json(2, &[&"events", &"--hash", &"00"])["error"], "`00` are unknown");
+}

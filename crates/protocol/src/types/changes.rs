@@ -321,6 +321,23 @@ pub struct InjectReport {
     pub pending_workers: Vec<NodeId>,
 }
 
+/// Selects a state of the network.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EventsQuery {
+    /// The `events_hash` of a recent verdict, instead of the current state.
+    pub hash: Option<String>,
+}
+
+/// All events in force, in an order in which they lead from the inventory to one state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EventList {
+    pub events: Vec<String>,
+    /// As in a verdict.
+    pub events_hash: String,
+}
+
 /// A change of the set of workers. Repeating one changes nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -163,7 +163,7 @@ impl RolloutQueue {
             let sources = attempt.get_policy().id();
             let mut verdict =
                 Verdict { state: VerdictState::Committed, base_version, version: Some(version), ..verdict.clone() };
-            (verdict.events, verdict.event_count, verdict.events_hash) = intent.describe_events();
+            (verdict.events, verdict.event_count, verdict.events_hash) = intent.record_judged_events();
             verdict.report.phases =
                 vec![PhaseReport { traffic: verdict.report.phases[0].traffic.clone(), ..phase.clone() }];
             changes.extend(plan_attachments(context.state, &verdict, version));

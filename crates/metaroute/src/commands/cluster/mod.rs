@@ -6,6 +6,7 @@ mod checkout;
 mod connection;
 mod demo;
 mod event_stream;
+mod events;
 mod history;
 mod hosts;
 mod inject;
@@ -59,6 +60,8 @@ pub(crate) enum Command {
     Network(rollout::NetworkCommand),
     /// Apply events to the running network, durably
     Inject(inject::Arguments),
+    /// Print all events in force, as a file for `simulate --events`
+    Events(events::Arguments),
     /// Show the versions, nodes and rollouts in progress
     Status(status::Arguments),
     /// Wait for convergence, then audit every live router
@@ -120,6 +123,7 @@ impl Command {
             Self::Rollback(arguments) => arguments.run(output),
             Self::Network(command) => command.run(output),
             Self::Inject(arguments) => arguments.run(output),
+            Self::Events(arguments) => arguments.run(output),
             Self::Status(arguments) => arguments.run(output),
             Self::Audit(arguments) => arguments.run(output),
             Self::Routes(arguments) => arguments.run(output),
