@@ -19,6 +19,8 @@ const MIN_REFUSED_POSITION: usize = 32;
 /// The range of the number of recent verdicts from which the capacity is estimated.
 const MIN_SAMPLE_COUNT: usize = 8;
 const MAX_SAMPLE_COUNT: usize = 64;
+/// Fewer samples suffice after the timeout divided by this, or a cluster that finishes almost nothing would refuse nothing.
+const STALL_DIVISOR: u32 = 8;
 
 /// A rollout counts as a verdict here.
 pub(super) struct Admission {
@@ -28,10 +30,13 @@ pub(super) struct Admission {
 
 #[derive(Default)]
 struct State {
+    /// What messages call the requests.
+    plural_name: &'static str,
     authors: HashMap<String, Author>,
     admitted_count: usize,
     /// When the last verdicts finished, since the cluster has been saturated.
     finish_times: VecDeque<Instant>,
+    saturation_time: Option<Instant>,
 }
 
 struct Author {
@@ -47,16 +52,17 @@ struct Ticket<'a> {
 
 impl Default for Admission {
     fn default() -> Self {
-        Self::new(MAX_RUNNING_COUNT)
+        Self::new("verdicts", MAX_RUNNING_COUNT)
     }
 }
 
 impl Admission {
-    pub(super) fn new(max_running_count: usize) -> Self {
-        Self { running: Semaphore::new(max_running_count), state: Mutex::default() }
+    pub(super) fn new(plural_name: &'static str, max_running_count: usize) -> Self {
+        Self { running: Semaphore::new(max_running_count), state: State { plural_name, ..State::default() }.into() }
     }
 
-    /// Runs `verdict` in its turn. Fails at once if the verdicts before it are expected to take over half of `timeout`.
+    /// Runs `verdict` in its turn. Fails at once if the verdicts before it are expected to take over half of `timeout`, and
+    /// later if they do.
     pub(super) async fn run_verdict<T>(
         &self,
         author: &str,
@@ -65,8 +71,11 @@ impl Admission {
     ) -> ApiResult<T> {
         let author_running = self.lock_state().admit_verdict(Instant::now(), author, timeout)?;
         let _ticket = Ticket { admission: self, author };
-        let _author_permit = author_running.acquire().await.map_err(ApiError::internal)?;
-        let _permit = self.running.acquire().await.map_err(ApiError::internal)?;
+        let permits = async { (author_running.acquire().await, self.running.acquire().await) };
+        let _permits = tokio::time::timeout(timeout / 2, permits).await.map_err(|_| {
+            let name = self.lock_state().plural_name;
+            create_busy_error(format!("other {name} have delayed this one for {:.0?}", timeout / 2), timeout / 2)
+        })?;
         let result = verdict.await;
         self.lock_state().record_finish(Instant::now());
         result
@@ -82,21 +91,24 @@ impl State {
         // Authors take turns, so a verdict waits for as many of each other author's as of its own.
         let round = self.authors.get(author).map_or(0, |author| author.admitted_count) + 1;
         let position: usize = self.authors.values().map(|other| other.admitted_count.min(round)).sum();
-        let wait = self.estimate_interval(now).map(|interval| interval * position as u32);
+        let name = self.plural_name;
+        let wait = self.estimate_interval(now, timeout).map(|interval| interval * position as u32);
         if let Some(wait) = wait.filter(|&wait| position >= MIN_REFUSED_POSITION && wait > timeout / 2) {
-            let message = format!(
-                "the cluster is busy: {position} verdicts would precede this one and take about {wait:.0?}, which is over \
-                 half of its timeout; try later, or with a longer timeout"
-            );
-            return Err(ApiError { retry_after_seconds: Some(wait.as_secs() + 1), ..ApiError::busy(message) });
+            return Err(create_busy_error(
+                format!("{position} {name} would precede this one and take about {wait:.0?}"),
+                wait,
+            ));
         }
         if self.admitted_count >= MAX_ADMITTED_COUNT && (round > 1 || self.admitted_count >= 2 * MAX_ADMITTED_COUNT) {
-            return Err(ApiError::busy(format!("the cluster is busy: {} verdicts are pending", self.admitted_count)));
+            return Err(ApiError::busy(format!("the cluster is busy: {} {name} are pending", self.admitted_count)));
         }
         let create_author = || Author { admitted_count: 0, running: Semaphore::new(MAX_AUTHOR_RUNNING_COUNT).into() };
         let author = self.authors.entry(author.to_owned()).or_insert_with(create_author);
         author.admitted_count += 1;
         self.admitted_count += 1;
+        if self.admitted_count >= SATURATION_COUNT {
+            self.saturation_time.get_or_insert(now);
+        }
         Ok(author.running.clone())
     }
 
@@ -111,14 +123,25 @@ impl State {
         self.authors.retain(|_, author| author.admitted_count > 0);
         if self.admitted_count < SATURATION_COUNT {
             self.finish_times.clear();
+            self.saturation_time = None;
         }
     }
 
     /// Returns the mean time between two finished verdicts, if the cluster has been saturated for long enough.
-    fn estimate_interval(&self, now: Instant) -> Option<Duration> {
-        let oldest = self.finish_times.back().filter(|_| self.finish_times.len() >= MIN_SAMPLE_COUNT)?;
-        Some((now - *oldest) / self.finish_times.len() as u32)
+    fn estimate_interval(&self, now: Instant, timeout: Duration) -> Option<Duration> {
+        match self.finish_times.len() {
+            count @ MIN_SAMPLE_COUNT.. => Some((now - self.finish_times[count - 1]) / count as u32),
+            count => Some(now - self.saturation_time?)
+                .filter(|&time| time >= timeout / STALL_DIVISOR)
+                .map(|time| time / (count as u32 + 1)),
+        }
     }
+}
+
+fn create_busy_error(cause: String, wait: Duration) -> ApiError {
+    let message =
+        format!("the cluster is busy: {cause}, which is over half of its timeout; try later, or with a longer timeout");
+    ApiError { retry_after_seconds: Some(wait.as_secs() + 1), ..ApiError::busy(message) }
 }
 
 impl Drop for Ticket<'_> {
@@ -156,7 +179,15 @@ mod tests {
     }
 
     #[test]
-    fn one_author_cannot_keep_out_another() {
+    fn the_excess_is_refused_although_nothing_finishes() {
+        let (mut state, start) = (State::default(), Instant::now());
+        let is_admitted =
+            |index: &u32| state.admit_verdict(start + Duration::from_secs(1) * *index / 30, "ada", TIMEOUT).is_ok();
+        assert_eq!((0..300).filter(is_admitted).count(), 72);
+    }
+
+    #[tokio::test]
+    async fn one_author_cannot_keep_out_another() {
         let admission = Admission::default();
         let run_forever = || admission.run_verdict::<()>("ada", TIMEOUT, std::future::pending());
         let mut burst = Vec::from_iter(std::iter::repeat_with(run_forever).map(Box::pin).take(MAX_ADMITTED_COUNT));

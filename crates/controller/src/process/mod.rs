@@ -128,7 +128,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         networks: Default::default(),
         newest_intent: Default::default(),
         admission: Default::default(),
-        rollout_admission: admission::Admission::new(crate::leader::MAX_ROLLOUT_COUNT),
+        rollout_admission: admission::Admission::new("rollouts", crate::leader::MAX_ROLLOUT_COUNT),
         delegation: Default::default(),
         workers: Default::default(),
         has_caught_up: Default::default(),

@@ -99,3 +99,30 @@ fn a_page_of_compressed_versions_ends_at_64_mib() {
     assert_eq!(list_versions(""), Vec::from_iter((3..=21).rev()));
     assert_eq!(list_versions("&max_version=2"), [2, 1]);
 }
+
+#[test]
+fn a_rollout_behind_a_stalled_queue_is_told_that_the_cluster_is_busy() {
+    const RUNNING_COUNT: usize = 32;
+    let cluster = TestCluster::start_with(generate_small_network(), 1);
+    let write_policy = |cost: usize| {
+        let text = format!("policy cost = distance(max = 9999) {{ originate 0  extend add {} }}", cost + 1);
+        cluster.write_file(&format!("cost-{cost}.mr"), &text)
+    };
+    let worker = cluster.get_node("worker-1");
+    signal_node(&worker, rustix::process::Signal::STOP);
+    let start_rollout = |cost| {
+        let arguments: Arguments =
+            &[&"rollout", &write_policy(cost), &"--timeout=600", &"--cluster", &cluster.directory.path()];
+        create_command(arguments).stdout(std::process::Stdio::null()).spawn().unwrap()
+    };
+    let mut clients = (0..RUNNING_COUNT).map(start_rollout).collect_vec();
+    let count_rollouts = || cluster.run_json(0, &[&"status"])["rollouts"].as_array().unwrap().len();
+    wait_until(|| count_rollouts() == RUNNING_COUNT);
+
+    let error = cluster.run_json(3, &[&"rollout", &write_policy(RUNNING_COUNT), &"--timeout=8"])["error"].clone();
+    assert_contains(&error, "the cluster is busy");
+    assert_contains(&error, "rollouts");
+    assert_eq!(count_rollouts(), RUNNING_COUNT);
+    signal_node(&worker, rustix::process::Signal::CONT);
+    clients.iter_mut().for_each(|client| client.kill().and_then(|()| client.wait()).map(drop).unwrap());
+}
