@@ -31,7 +31,7 @@ fn fetch_intent(cluster: &mut Cluster) -> Response {
 
 /// Runs `count` dry runs of different authors at once, checks their routes, and returns the timings of the slowest.
 fn run_dry_runs(cluster: &mut Cluster, count: usize) -> SliceTimings {
-    let expected_digest = cluster.leader.history.verdicts[0].1.report.phases[0].forwarding_digest.clone();
+    let expected_digest = cluster.leader.history.verdicts.last().unwrap().1.report.phases[0].forwarding_digest.clone();
     cluster.leader.sent_jobs.clear();
     let Response::Intent(intent, _) = fetch_intent(cluster) else { panic!("expected the intent") };
     let (events, assertions) = Default::default();
@@ -140,6 +140,19 @@ fn idle_workers_take_the_queued_tasks_of_a_slower_one() {
     // That worker alone would need 3.4 s, and the others need 2 s.
     let timings = run_dry_runs(&mut cluster, 20);
     assert!(timings.all_seconds < 2.6, "{timings:?}");
+}
+
+#[test]
+fn a_copy_of_an_earlier_version_takes_no_share_that_is_on_time() {
+    let mut cluster = start_cluster(8);
+    cluster.slowdowns.insert(WorkerId(3), 1.22);
+    cluster.start_rollout(&load_policy("delay-first"), None, 60.0);
+    cluster.wait_for_clients();
+    for (second_count, has_help) in [(0, false), (10, true)] {
+        cluster.run_seconds(second_count);
+        run_dry_runs(&mut cluster, 7);
+        assert_eq!(count_sent_slices(&cluster).iter().any(|&(_, count)| count > 8), has_help);
+    }
 }
 
 #[test]

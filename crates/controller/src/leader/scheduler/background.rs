@@ -142,7 +142,7 @@ impl BackgroundJobs {
         let plans = plans.cloned().unwrap_or_else(|| Plans::new(intent).into());
         let share_count = plans.warm_up.slices.len();
         let (map, mut slices) = (SliceMap { workers, share_count: share_count as u32 }, BTreeMap::new());
-        let assigned = map.assign_shares(|_| 0).into_iter();
+        let assigned = map.assign_shares(|_, _| 0).into_iter();
         let mut usual = BTreeMap::from_iter(assigned.map(|(worker, shares)| (worker, map.create_set(shares))));
         self.recheck.select_state(plans.get_key(), usual.values().cloned().collect());
         // With fewer workers, the others are expected back, and no bases are moved.
@@ -204,6 +204,9 @@ impl BackgroundJobs {
                 progress.rotation_time = Some(now);
                 progress.remaining_recheck_count = progress.remaining_recheck_count.saturating_sub(1);
             }
+        }
+        if let Some(worker) = workers.get_mut(worker).filter(|_| progress.stage == Stage::WarmUpCopies) {
+            worker.copied_version = Some(progress.plans.get_key().0);
         }
         let has_copies = progress.stage == Stage::WarmUp && progress.slices.all != progress.slices.usual;
         (progress.job, progress.stage) = (None, if has_copies { Stage::WarmUpCopies } else { Stage::Done });

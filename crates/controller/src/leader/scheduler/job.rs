@@ -29,6 +29,9 @@ const MIN_OVERDUE_DELAY: Duration = Duration::from_secs(1);
 /// It is [`Urgency::Stalled`] after this multiple of the previous delay.
 const STALLED_FACTOR: u32 = 4;
 
+/// Updating a copy of an earlier version counts as this many tasks.
+const STALE_COPY_LOAD: usize = 8;
+
 /// The most responsive workers that run one part.
 const MAX_PART_WORKER_COUNT: usize = 2;
 
@@ -37,7 +40,7 @@ const WHOLE: usize = 0;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Urgency {
-    /// Idle holders repeat the share only if it is long, or its worker has other tasks too.
+    /// Idle holders repeat the share only if it is long or its worker has other tasks too, and their copy is current.
     #[default]
     OnTime,
     /// An idle holder repeats it, and a second one if the first has other tasks too.
@@ -242,7 +245,11 @@ impl ScheduledJob {
 
     fn divide_job(&self, workers: &Workers) -> Vec<(WorkerId, SliceSet)> {
         // The routes of a rollout's dry run are the base of the next one, so its shares stay on their workers.
-        let get_load = |worker: &Worker| if self.is_chained(WHOLE) { worker.other_load } else { worker.get_load() };
+        let get_load = |worker: &Worker, is_owner: bool| {
+            let is_stale = !is_owner && worker.has_stale_copies(self.plan.intent.version);
+            let load = if self.is_chained(WHOLE) { worker.other_load } else { worker.get_load() };
+            load + STALE_COPY_LOAD * usize::from(is_stale)
+        };
         let (map, mut tasks) = (self.create_map(workers), Vec::new());
         for (worker, shares) in map.assign_shares(get_load) {
             let chunks = shares.chunks(if shares.len() > MAX_SHARES_PER_WORKER { shares.len() } else { 1 });
@@ -339,12 +346,14 @@ impl ScheduledJob {
 
     /// Lists the shares that `helper` could repeat.
     pub(super) fn list_offers(&self, helper: WorkerId, workers: &Workers) -> impl Iterator<Item = Offer> {
+        let is_stale = workers.get(helper).is_some_and(|worker| worker.has_stale_copies(self.plan.intent.version));
         self.helped_shares.get(&helper).into_iter().flatten().filter_map(move |&index| {
             let Share { parts, urgency, is_long, .. } = &self.shares[index];
             let count_tasks = |&id: &WorkerId| workers.get(id).map_or(0, |worker| worker.queue.count_tasks());
             let load = count_tasks(&parts.first()?.workers[0]);
             let ids = if parts.len() == 1 { &[][..] } else { &parts[find_open_part(parts, helper)?].workers };
             let is_useful = match urgency {
+                Urgency::OnTime if is_stale => false,
                 Urgency::OnTime => ids.is_empty() && (load > 1 || *is_long) && !self.is_chained(WHOLE),
                 Urgency::Late => ids.iter().all(|id| count_tasks(id) > 1),
                 Urgency::Overdue | Urgency::Stalled => true,

@@ -69,15 +69,16 @@ impl<'a> SliceMap<'a> {
         shares.into_iter().map(|(worker, shares)| (worker, self.create_set(shares))).collect()
     }
 
-    /// Gives each share to a holder: to the owner with the least load, unless another has far less. The result is empty if
-    /// no worker responds.
-    pub(super) fn assign_shares(self, get_load: impl Fn(&Worker) -> usize) -> BTreeMap<WorkerId, Vec<u32>> {
+    /// Gives each share to a holder: to the owner with the least load, unless another has far less. `get_load` is told whether
+    /// the worker owns the share. The result is empty if no worker responds.
+    pub(super) fn assign_shares(self, get_load: impl Fn(&Worker, bool) -> usize) -> BTreeMap<WorkerId, Vec<u32>> {
         let (mut assigned, mut foreign_counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, usize>::new());
         for share in 0..self.share_count {
             let is_owner = |worker: &Worker| self.list_owners(share).any(|owner| owner.id == worker.id);
             let get_cost = |worker: &&Worker| {
                 let foreign_count = foreign_counts.get(&worker.id).copied().unwrap_or(0);
-                (worker.is_cold, get_load(worker) + foreign_count + FOREIGN_SHARE_LOAD * usize::from(!is_owner(worker)))
+                let load = get_load(worker, is_owner(worker)) + foreign_count;
+                (worker.is_cold, load + FOREIGN_SHARE_LOAD * usize::from(!is_owner(worker)))
             };
             let Some(worker) = self.list_holders(share).into_iter().min_by_key(get_cost) else { break };
             *foreign_counts.entry(worker.id).or_default() += usize::from(!is_owner(worker));
@@ -114,7 +115,7 @@ mod tests {
 
     /// Checks that each share is assigned once, to a worker that caches it. Returns the number of shares of each worker.
     fn count_assigned_shares(map: SliceMap) -> Vec<usize> {
-        let (assigned, held) = (map.assign_shares(|_| 0), map.list_held_slices());
+        let (assigned, held) = (map.assign_shares(|_, _| 0), map.list_held_slices());
         assert!(assigned.iter().all(|(worker, shares)| held[worker].includes(&map.create_set(shares.clone()))));
         assert!(assigned.values().flatten().copied().sorted().eq(0..map.share_count));
         assigned.values().map(Vec::len).collect()
@@ -153,7 +154,7 @@ mod tests {
         let workers = create_workers(136, |_| true);
         let map = SliceMap { workers: &workers, share_count: 136 };
         let has_share = |load| {
-            map.assign_shares(|worker| if worker.id == WorkerId(7) { load } else { 1 }).contains_key(&WorkerId(7))
+            map.assign_shares(|worker, _| if worker.id == WorkerId(7) { load } else { 1 }).contains_key(&WorkerId(7))
         };
         assert_eq!([3, 4].map(has_share), [true, false]);
     }
@@ -163,8 +164,8 @@ mod tests {
         let workers = create_workers(1000, |&id| id != WorkerId(999));
         let map = SliceMap { workers: &workers, share_count: 142 };
         assert!(map.list_held_slices().values().all(|slices| slices.indexes().len() == 8));
-        let first = map.assign_shares(|_| 0);
-        let second = map.assign_shares(|worker| usize::from(first.contains_key(&worker.id)));
+        let first = map.assign_shares(|_, _| 0);
+        let second = map.assign_shares(|worker, _| usize::from(first.contains_key(&worker.id)));
         assert_eq!(first.keys().chain(second.keys()).unique().count(), 2 * 142);
     }
 }

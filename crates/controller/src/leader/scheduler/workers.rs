@@ -14,10 +14,17 @@ pub(super) struct Worker {
     pub(super) other_load: usize,
     /// Whether the process has restarted, and has not converged its bases yet.
     pub(super) is_cold: bool,
+    /// The version of its copies of other shares, if this leader has had them updated.
+    pub(super) copied_version: Option<u64>,
     pub(super) queue: TaskQueue,
 }
 
 impl Worker {
+    /// Whether another share of a job on `version` would first have to catch up, which can cost as much as a wide edit.
+    pub(super) fn has_stale_copies(&self, version: u64) -> bool {
+        self.copied_version.is_some_and(|copied| copied < version)
+    }
+
     pub(super) fn get_load(&self) -> usize {
         self.queue.count_tasks() + self.other_load
     }
