@@ -86,16 +86,21 @@ pub(crate) fn shorten_request<R: Upload>(
         && let Some(files) =
             network.clone().filter(|files| should_patch(files.list_texts().collect(), MAX_INVENTORY_BYTES))
     {
-        if files.list_texts().any(|text| text.len() >= MIN_PARALLEL_BYTES) {
-            files.list_texts().collect_vec().par_iter().flat_map(|text| text.chunks()).for_each(|chunk| _ = chunk.id());
-        }
         let PolicyChunks { base, hashes, .. } = fetch_chunks("/v1/network-chunks")?;
         if !base.is_empty() {
+            hash_large_files(&files);
             (*patch, *network) =
                 (Some(NetworkPatch { base, files: files.try_map_texts(create_encoder(&hashes))? }), None);
         }
     }
     load_policy_texts(request)
+}
+
+/// Hashes the chunks of `files` in parallel, unless they are small.
+fn hash_large_files(files: &NetworkFiles<SourceText>) {
+    if files.list_texts().any(|text| text.len() >= MIN_PARALLEL_BYTES) {
+        files.list_texts().collect_vec().par_iter().flat_map(|text| text.chunks()).for_each(|chunk| _ = chunk.id());
+    }
 }
 
 /// Reads the deferred files of a policy that is sent whole.
@@ -215,6 +220,7 @@ impl ChunkIndexes {
                 let build_file = index.create_decoder("network", network.is_some(), &base, MAX_INVENTORY_BYTES)?;
                 *network = Some(files.try_map_texts(build_file)?);
             }
+            network.iter().for_each(hash_large_files);
             if let Some(index) = network.as_ref().map(|files| ChunkIndex::new(None, files.list_texts())) {
                 self.inventories.insert_entry(index.summary.base.clone(), index);
             }

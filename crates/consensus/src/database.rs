@@ -21,8 +21,8 @@ use tokio::sync::{oneshot, watch};
 /// no data is converted. Version 7 added the checksums of rows, which the first start computes, and the cluster ID.
 /// It also has `chunk-patch/ID` records, and compresses JSON records of 8 KiB or more. Version 8 added the position of the
 /// last write, without which a restore assumes less. Version 9 added the host of each shard.
-/// Version 10 added change requests, the approval rule and planes.
-const FORMAT_VERSION: u32 = 10;
+/// Version 10 added change requests, the approval rule and planes. Version 11 added kinds of commands.
+const FORMAT_VERSION: u32 = 11;
 const FIRST_VERSION_WITH_CHECKSUMS: u32 = 7;
 pub const FILE_NAME: &str = "controller.redb";
 pub(crate) const CLUSTER_ID_KEY: &str = "cluster_id";

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use std::io;
 
 pub(crate) const MAX_FRAGMENT_BYTES: usize = 1 << 20;
+/// These are appended at once, so that the leader's disk, the network and the followers' disks work at the same time.
+pub(crate) const FRAGMENTS_PER_BATCH: usize = 8;
 /// The `term` of a [`CommandEntry`] whose `command` is an encoded [`Fragment`]. No leader has this term.
 const FRAGMENT_TAG: u64 = u64::MAX;
 

@@ -47,13 +47,18 @@ pub use types::{Applied, Record, ReplicatedState};
 
 use attester_sets::AttesterSets;
 use database::{Database, read_value, write_value};
-use fragments::{MAX_FRAGMENT_BYTES, split_command};
+use fragments::{FRAGMENTS_PER_BATCH, MAX_FRAGMENT_BYTES, split_command};
+use futures_util::TryStreamExt;
 use log_store::LogStore;
 use metaroute_api::{ApiError, ApiResult};
 use metaroute_protocol::{Bytes, ConvergenceSample, Leadership, LogPosition, WorkerId, WorkerStatus, encode_value};
 use metaroute_transport::{BootId, ClusterConfig, Endpoint, NodeConfig, NodeId, Role, load_database};
 use network::Network;
-use openraft::{Instant as _, LinearizerOption, Raft, ReadPolicy, async_runtime::WatchReceiver, errors::ForwardReason};
+use openraft::{
+    Instant as _, LinearizerOption, Raft, ReadPolicy,
+    async_runtime::WatchReceiver,
+    errors::{ClientWriteError, ForwardReason},
+};
 use restart_barrier::{LogBound, RestartBarrier, WorkerReport};
 use state_machine::StateMachine;
 use std::{
@@ -248,32 +253,34 @@ impl<S: ReplicatedState> Consensus<S> {
         let command = tokio::task::block_in_place(|| encode_value(command));
         if command.len() <= MAX_FRAGMENT_BYTES {
             let _guard = self.append_lock.read().await;
-            return self.commit_command_entry(term, CommandEntry { term, command }).await;
+            return self.commit_command_entries(term, &[CommandEntry { term, command }]).await;
         }
         let _guard = self.append_lock.write().await;
-        let mut position = LogPosition::default();
-        for command_entry in split_command(term, command) {
-            position = self.commit_command_entry(term, command_entry).await?;
+        let (mut position, mut fragments) = (LogPosition::default(), split_command(term, command));
+        while let batch @ [_, ..] = &Vec::from_iter(fragments.by_ref().take(FRAGMENTS_PER_BATCH))[..] {
+            position = self.commit_command_entries(term, batch).await?;
         }
         Ok(position)
     }
 
-    async fn commit_command_entry(&self, term: u64, command_entry: CommandEntry) -> ApiResult<LogPosition> {
+    /// Raft appends all of `entries` or none. Returns the position of the last.
+    async fn commit_command_entries(&self, term: u64, entries: &[CommandEntry]) -> ApiResult<LogPosition> {
         let raft = self.get_raft()?;
-        let write_command_entry = async {
+        let write_entries = async {
             loop {
-                let result = raft.client_write(command_entry.clone()).await;
-                // With a long round trip, the lease lapses between acknowledgments. Raft then appends nothing.
-                let refusal = result.as_ref().err().and_then(|error| error.forward_to_leader());
-                if refusal.is_none_or(|refusal| refusal.reason != ForwardReason::LeaseExpired) {
-                    return result.ok();
+                let results = raft.client_write_many(entries.to_vec(), Default::default()).await.ok()?;
+                match results.try_collect::<Vec<_>>().await.ok()?.pop()? {
+                    // With a long round trip, the lease lapses between acknowledgments. Raft then appends nothing.
+                    Err(ClientWriteError::ForwardToLeader(refusal))
+                        if refusal.reason == ForwardReason::LeaseExpired => {}
+                    result => return result.ok(),
                 }
                 tokio::time::sleep(5 * POLL_INTERVAL).await;
             }
         };
         let response = tokio::select! {
-            response = write_command_entry => response,
-            // `client_write` has no timeout, and a leader without a quorum does not step down.
+            response = write_entries => response,
+            // A write has no timeout, and a leader without a quorum does not step down.
             () = self.wait_for_leadership_loss() => None,
         };
         let position = response.map(|response| types::to_position(response.log_id));

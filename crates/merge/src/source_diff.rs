@@ -84,6 +84,11 @@ impl SourceDiff {
             }
             for ChangedRegion { texts, skipped_line_counts, .. } in regions {
                 let lines = texts.each_ref().map(|text| text.split_inclusive('\n').collect_vec());
+                if result.text.len() > MAX_TEXT_BYTES && lines.iter().any(Vec::is_empty) {
+                    result.removed_line_count += lines[0].len() as u32;
+                    result.added_line_count += lines[1].len() as u32;
+                    continue;
+                }
                 let diff = diff_sequences(lines.each_ref().map(|lines| lines.iter()));
                 result.added_line_count += diff.count_additions();
                 result.removed_line_count += diff.count_removals();

@@ -136,6 +136,17 @@ impl Blob {
         }
     }
 
+    /// As [`Self::get_own_bytes`], without a copy.
+    pub fn share_own_bytes(&self) -> Bytes {
+        struct OwnBytes(Blob);
+        impl AsRef<[u8]> for OwnBytes {
+            fn as_ref(&self) -> &[u8] {
+                self.0.get_own_bytes()
+            }
+        }
+        Bytes::from_owner(OwnBytes(self.clone()))
+    }
+
     pub(crate) fn get_text(&self) -> Option<&TextChunk> {
         if let NodeContent::Text(text) = &self.0.content { Some(text) } else { None }
     }

@@ -9,6 +9,7 @@ use metaroute_protocol::{Blob, BlobId, Bytes, NodePatch, encode_value};
 use quick_cache::{Weighter, sync::Cache};
 
 use super::{CACHED_BASE_COUNT, HistoryReader};
+use crate::state::format_chunk_key;
 
 /// Each blob has the number of bytes that it did not share with the committed version when it was read.
 static RECENT_CONTENTS: LazyLock<Cache<BlobId, (Blob, u64), UnsharedBytes>> =
@@ -31,11 +32,6 @@ const MAX_PATCH_CHAIN_LENGTH: usize = 32;
 /// In database formats 3 and 4, the archive key of a blob, whose value is the list of its chunks' IDs in postcard.
 fn format_chunk_list_key(id: BlobId) -> String {
     format!("content/{id:?}")
-}
-
-/// The archive key of the own bytes of a node.
-fn format_chunk_key(id: BlobId) -> String {
-    format!("chunk/{id:?}")
 }
 
 /// The archive key of a node that is stored as a [`NodePatch`], in postcard. Database format 7 added it.
@@ -101,7 +97,7 @@ impl HistoryReader<'_> {
                 return Ok((format_patch_key(node.id()), patch));
             }
         }
-        Ok((format_chunk_key(node.id()), Bytes::copy_from_slice(node.get_own_bytes())))
+        Ok((format_chunk_key(node.id()), node.share_own_bytes()))
     }
 
     fn list_committed_blobs(&self) -> Vec<Blob> {

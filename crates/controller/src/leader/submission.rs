@@ -48,13 +48,21 @@ pub struct Submission {
 impl Submission {
     /// Checks the policy and parses the inventory, which may take seconds. `committed` is any committed policy.
     pub fn prepare(author: String, mut request: RolloutRequest, committed: Option<Blob>) -> ApiResult<Self> {
-        let content_id = compute_content_id(&request);
         let check_policy = |policy| check_edited_policy(policy, || committed.as_ref().map(decode_blob).transpose());
-        let (policy, check) =
-            request.policy.as_ref().filter(|_| !request.is_proved_after_merge()).map(check_policy).transpose()?.unzip();
+        let check_request = || request.policy.as_ref().filter(|_| !request.is_proved_after_merge()).map(check_policy);
+        let (checked, network, content_id) = match &request.network {
+            None => (check_request(), None, compute_content_id(&request)),
+            // The check stays on this thread, which the request can cancel.
+            Some(files) => std::thread::scope(|scope| {
+                let network = scope.spawn(|| files.parse().map(|network| (Blob::from_value(network.clone()), network)));
+                let content_id = scope.spawn(|| compute_content_id(&request));
+                (check_request(), Some(join_thread(network)), join_thread(content_id))
+            }),
+        };
+        let (policy, check) = checked.transpose()?.unzip();
         let policy_name = request.policy.as_ref().filter(|_| check.is_none()).and_then(Sources::find_policy_name);
         let network_files = request.network.take();
-        let network = network_files.as_ref().map(|files| files.parse()).transpose().map_err(ApiError::bad_input)?;
+        let (inventory, network) = network.transpose().map_err(ApiError::bad_input)?.unzip();
         if let Some((network, policy)) = network.as_ref().zip(policy) {
             network.bind(&policy.program).map_err(ApiError::bad_input)?;
         }
@@ -71,10 +79,16 @@ impl Submission {
             patch,
             check,
             policy_name,
-            inventory: network.map(Blob::from_value),
+            inventory,
             network_files,
             content_id,
         })
+    }
+
+    /// Returns the policy, if it has passed its check and is replicated whole. It can be compiled for the workers meanwhile.
+    pub(crate) fn get_unpatched_policy(&self) -> Option<Blob> {
+        let has_passed = self.check.as_ref().is_some_and(|check| check.state == VerdictState::Passed);
+        self.policy.clone().filter(|_| has_passed && self.patch.is_none())
     }
 
     /// Identifies what determines the outcome. It omits the checkouts, which a client rewrites before it retries.
@@ -111,6 +125,10 @@ impl Submission {
     pub fn get_policy_id(&self) -> Option<BlobId> {
         self.policy.as_ref().map(Blob::id)
     }
+}
+
+fn join_thread<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// The name of the root file is no part of it.

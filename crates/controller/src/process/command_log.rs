@@ -37,6 +37,7 @@ pub(super) fn log_command(command: &Command) {
             | Change::AddRequest { .. }
             | Change::ReplaceRequest(_)
             | Change::ArchiveRecord { .. }
+            | Change::ArchiveChunks(_)
             | Change::ReserveVersions(_)
             | Change::InsertBlob(_)
             | Change::PatchBlob { .. }

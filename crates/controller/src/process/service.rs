@@ -82,6 +82,9 @@ impl Service {
         let (author, authorization) = self.authorize_rollout(caller, &mut request).await?;
         let committed = self.0.get_state().get_committed_policy();
         let mut submission = run_computation(|| Submission::prepare(author, request, committed)).await?;
+        if let Some(policy) = submission.get_unpatched_policy() {
+            tokio::task::spawn_blocking(move || metaroute_policy::catch_panic(|| policy.compile_policy()));
+        }
         (submission.is_admin, submission.authorization) = (caller.is_admin, authorization);
         submission.request.timeout = submission.request.timeout.subtract(start.elapsed());
         let write = Write::RollOut(submission.into());

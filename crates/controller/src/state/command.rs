@@ -1,5 +1,6 @@
 //! The entries of the log, and how each changes the state.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 
 use metaroute_protocol::{
@@ -110,6 +111,8 @@ pub enum Change {
     ReplaceRequest(Bytes),
     SetApprovalRule(ApprovalRule),
     SetPlaneCount(NonZeroU32),
+    /// As `ArchiveRecord`, for the nodes of the state's blobs that have these hashes.
+    ArchiveChunks(BTreeSet<u128>),
 }
 
 /// A rollout of a batch, and the policy that its version number will name.
@@ -178,6 +181,7 @@ impl State {
             Change::SubmitRollout(rollout) => self.rollouts.push(rollout),
             Change::ReserveVersions(reservations) => self.reserve_versions(reservations),
             Change::ArchiveRecord { key, value } => return Some((key, value)),
+            Change::ArchiveChunks(hashes) => records.extend(self.list_chunk_records(&hashes)),
             Change::SkipVersions { last_version } => self.last_version = self.last_version.max(last_version),
             Change::ReserveVersion => {
                 self.last_version += 1;

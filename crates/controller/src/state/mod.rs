@@ -2,6 +2,7 @@
 
 mod archive;
 mod attachments;
+mod chunks;
 mod command;
 mod fleet;
 mod json_field;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use archive::*;
 pub(crate) use attachments::{keep_attachments, list_attached_versions, update_attachments};
+pub(crate) use chunks::format_chunk_key;
 pub use command::{Change, Command, Fingerprint, Reservation};
 pub use fleet::{Fleet, count_tolerated_failures};
 use metaroute_protocol::{Blob, BlobPatch, BlobStore, Configuration, Identity, LogPosition, Manifest, WorkerId};

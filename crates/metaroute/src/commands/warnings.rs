@@ -1,9 +1,8 @@
 //! Warnings for the commands whose reports have no field for them.
 
 use crate::output::print_diagnostic;
-use metaroute_api::RolloutRequest;
-use metaroute_network::Network;
-use metaroute_policy::Policy;
+use metaroute_network::{Network, NetworkFiles};
+use metaroute_policy::{Policy, SourceText};
 
 /// Prints the compiler's warnings, and those about the names and columns that `network` lacks.
 /// If `policy` does not fit `network`, the command reports that later.
@@ -18,11 +17,11 @@ pub(super) fn print_policy_warnings(policy: &Policy, network: &Network) {
     }
 }
 
-/// Prints the warnings about the inventory of `request`, which the cluster does not store. The cluster reports any error.
-pub(super) fn print_inventory_warnings(request: &RolloutRequest) {
-    request.network.iter().flat_map(|files| files.parse()).for_each(|network| print_file_warnings(&network));
+/// Prints the warnings about `files`, which the cluster does not store. The cluster reports any error.
+pub(super) fn print_inventory_warnings(files: &NetworkFiles<SourceText>) {
+    files.parse().iter().for_each(print_file_warnings);
 }
 
-fn print_file_warnings(network: &Network) {
+pub(super) fn print_file_warnings(network: &Network) {
     network.list_file_warnings().for_each(|warning| print_diagnostic(format_args!("Warning: {warning}")));
 }

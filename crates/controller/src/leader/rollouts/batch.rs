@@ -132,7 +132,7 @@ impl RolloutQueue {
             let message = "the dry run with the latest events has not finished".to_owned();
             return Err(WaitReason { message, workers: Vec::new() }.into());
         }
-        Ok(self.list_commit_changes(context, batch, &phase))
+        Ok(context.state.replace_stored_chunks(self.list_commit_changes(context, batch, &phase)))
     }
 
     fn list_commit_changes(&self, context: &Context, batch: &[&Rollout], phase: &PhaseReport) -> Vec<Change> {

@@ -55,13 +55,18 @@ impl UpArguments {
             return self.restart_nodes(output);
         };
         // Bad input is found before any file or process is created.
-        let sources = Sources::load(policy_path)?;
-        let (policy, verdict) = check_policy(&sources)?;
+        let (checked, loaded) = rayon::join(
+            || Sources::load(policy_path).map(|sources| (check_policy(&sources), sources)),
+            || NetworkFiles::read(network_directory).and_then(|files| Ok((files.parse()?, files))),
+        );
+        let (result, sources) = checked?;
+        let (policy, verdict) = result?;
         if verdict.state == VerdictState::Rejected {
             return print_verdict(&verdict, output);
         }
-        let files = NetworkFiles::read(network_directory)?;
-        files.parse()?.bind(&policy.program)?;
+        let (network, files) = loaded?;
+        network.bind(&policy.program)?;
+        crate::commands::warnings::print_file_warnings(&network);
         self.create_cluster(&build_initial_request(sources, files, self.timeout), output)
     }
 
@@ -86,7 +91,6 @@ impl UpArguments {
 
     /// Unless version 1 is committed, the nodes that this starts are stopped again.
     fn create_cluster(&self, request: &RolloutRequest, output: Output) -> anyhow::Result<ExitStatus> {
-        crate::commands::warnings::print_inventory_warnings(request);
         let (_lock, remaining_time) = self.lock_directory()?;
         let config = self.load_or_create_config()?;
         let mut launcher = Launcher::new(&config);

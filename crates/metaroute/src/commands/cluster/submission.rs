@@ -4,6 +4,7 @@ use super::ClusterArguments;
 use super::checkout::{BaseArguments, Part, PulledPath, add_submission, finish_submission, lock_directory};
 use super::record::{BaseRecord, NETWORK_DIRECTORY, hash_inventory};
 use crate::commands::file_index::{load_indexed_sources, open_hash_cache};
+use crate::commands::warnings::print_inventory_warnings;
 use anyhow::{Context, ensure};
 use itertools::Itertools;
 use metaroute_api::{
@@ -158,8 +159,11 @@ impl LocalFiles {
             files.locks.push(lock_directory(directory, cluster.get_timer().get_remaining_time())?);
             files.records.insert(directory.clone(), BaseRecord::read_complete(directory)?);
         }
-        files.policy = policy.map(load_policy).transpose()?;
-        files.network = network.map(NetworkFiles::read).transpose()?;
+        let (sources, network_files) = match network {
+            Some(network) => rayon::join(|| policy.map(load_policy), || Some(NetworkFiles::read(network))),
+            None => (policy.map(load_policy), None),
+        };
+        (files.policy, files.network) = (sources.transpose()?, network_files.transpose()?);
         for PulledPath { part, directory } in files.paths.clone() {
             let record = &files.records[&directory];
             let Some(sources) = files.policy.as_ref().filter(|_| part == Part::Policy) else {
@@ -266,8 +270,10 @@ impl RecordedRollout {
             (policy.clone(), network.clone(), base.clone(), self.request_id.clone());
         let base = Base { allow_empty: request.base.allow_empty, ..base };
         let request = RolloutRequest { policy, network, base, request_id, ..request };
-        crate::commands::warnings::print_inventory_warnings(&request);
-        let result = client.roll_out(&request);
+        let result = std::thread::scope(|scope| {
+            request.network.iter().for_each(|files| _ = scope.spawn(|| print_inventory_warnings(files)));
+            client.roll_out(&request)
+        });
         let outcome = match &result {
             Ok(verdict) => (verdict.version, verdict.is_unchanged),
             Err(error) if error.kind == ErrorKind::BadInput && !self.is_retry => (None, false),
