@@ -37,8 +37,8 @@ impl ModelCache {
         decode: impl FnOnce() -> Option<CompiledPolicy>,
     ) -> Result<Arc<CompiledPolicy>> {
         let policies = list_live_values(&mut self.lock_entries().policies);
-        let same_copy = policies.iter().find(|policy| std::ptr::eq(policy.sources(), sources));
-        if let Some(policy) = same_copy.or_else(|| policies.iter().find(|policy| policy.sources() == sources)) {
+        let same_copy = policies.iter().find(|policy| std::ptr::eq(policy.get_key(), sources));
+        if let Some(policy) = same_copy.or_else(|| policies.iter().find(|policy| policy.get_key() == sources)) {
             return Ok(policy.clone());
         }
         let compile_sources = || compile(sources).map(|policy| CompiledPolicy::new(policy.into()));
@@ -80,7 +80,12 @@ impl ModelCache {
     }
 
     pub(crate) fn clear(&self) {
-        let _entries = std::mem::take(&mut *self.lock_entries());
+        let mut entries = self.lock_entries();
+        // A running job cannot compile a policy that it has decoded without its sources.
+        let decoded =
+            list_live_values(&mut entries.policies).into_iter().filter(|policy| policy.get_policy().is_none());
+        let policies = decoded.rev().map(|policy| Arc::downgrade(&policy)).collect();
+        let _old = std::mem::replace(&mut *entries, Entries { policies, ..Entries::default() });
     }
 
     fn lock_entries(&self) -> MutexGuard<'_, Entries> {

@@ -287,7 +287,7 @@ mod tests {
             write_value(&transaction, FORMAT_VERSION_KEY, &(FORMAT_VERSION + 1)).unwrap();
             transaction.commit().unwrap();
         }
-        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 11, expected 1 to 10");
+        assert_eq!(open_store(&path, "cluster").unwrap_err().to_string(), "the format version is 12, expected 1 to 11");
     }
 
     #[tokio::test]

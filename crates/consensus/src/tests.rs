@@ -319,7 +319,8 @@ fn snapshot_between_fragments_loses_none_and_an_interrupted_command_is_discarded
     let (leader, term) = wait_for(|| controllers.find_leader());
     let (runtime, node) = &controllers.nodes[&leader];
     let create_fragments = |length| split_command(term, encode_value(&Bytes::from(vec![0; length])));
-    let commit_fragment = |command_entry| _ = runtime.block_on(node.commit_command_entry(term, command_entry)).unwrap();
+    let commit_fragment =
+        |command_entry| _ = runtime.block_on(node.commit_command_entries(term, &[command_entry])).unwrap();
 
     let mut fragments = create_fragments(MAX_FRAGMENT_BYTES + 1);
     commit_fragment(fragments.next().unwrap());

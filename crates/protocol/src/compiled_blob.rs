@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use metaroute_policy::ir::{CompiledPolicy, Encoded, EncodedNode};
+use metaroute_policy::ir::{CompiledPolicy, Encoded, EncodedNode, PolicySummary};
 use metaroute_policy::{Policy, Sources, compile, memo};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,33 @@ pub const RETAINED_VERSION_COUNT: usize = 32;
 pub struct CompiledReference {
     pub sources: BlobId,
     pub compiled: BlobId,
+    /// See [`PolicySummary::needs_sources`].
+    pub needs_sources: bool,
+}
+
+impl CompiledReference {
+    /// `compiled` is the result of [`Blob::compile_policy`] for blob `sources`.
+    pub fn new(sources: BlobId, compiled: &Blob) -> Self {
+        let needs_sources = PolicySummary::decode(compiled).is_none_or(|summary| summary.needs_sources);
+        Self { sources, compiled: compiled.id(), needs_sources }
+    }
+
+    /// Returns the first of `references` that is for blob `sources`.
+    pub fn find(references: &[Self], sources: BlobId) -> Option<Self> {
+        references.iter().copied().find(|reference| reference.sources == sources)
+    }
+
+    /// Lists the blobs that a worker needs to run the policy of blob `sources`.
+    pub fn list_policy_blobs(references: &[Self], sources: BlobId) -> impl Iterator<Item = BlobId> + use<> {
+        let reference = Self::find(references, sources);
+        let sources = reference.is_none_or(|reference| reference.needs_sources).then_some(sources);
+        reference.map(|reference| reference.compiled).into_iter().chain(sources)
+    }
+
+    /// Returns the value that stands for the sources on a worker: see [`CompiledPolicy::get_key`].
+    pub fn create_key(self) -> Arc<Sources> {
+        Sources::from_text(format!("{:?} compiled to {:?}", self.sources, self.compiled), "").into()
+    }
 }
 
 /// The least recently used first.

@@ -20,7 +20,7 @@ pub struct EncodedJob {
     assertions: Option<BlobId>,
     /// One for each of [`Job::sources_mut`].
     pub source_ids: Vec<BlobId>,
-    /// For a job about an edit: the deployed policy, and those of the job. Workers already have the policy of any other job.
+    /// Of the deployed policy, and those of the job.
     pub compiled: Vec<CompiledReference>,
     /// Each gives a blob that the job needs, from a deployed one.
     pub patches: Vec<PatchReference>,
@@ -30,7 +30,7 @@ pub struct EncodedJob {
 
 impl EncodedJob {
     /// Adds the blobs that the result names to `blobs`, which has the `deployed` policy. Leaves the policies of `job` empty.
-    /// An edited policy is compiled, which takes long unless [`Blob::compile_policy`] has recently been called for it.
+    /// Each policy is compiled, which takes long unless [`Blob::compile_policy`] has recently been called for it.
     pub fn new(job: &mut Job, deployed: Option<&(BlobId, Arc<Sources>)>, blobs: &mut BlobStore) -> Self {
         let insert_sources = |sources: Arc<Sources>| match deployed {
             Some((id, deployed)) if *deployed == sources => *id,
@@ -45,9 +45,6 @@ impl EncodedJob {
             Self { contents, assertions, source_ids: source_ids.clone(), compiled, patches, inline_blobs };
         assertions.into_iter().chain([contents]).for_each(|id| encoded.inline_blob(id, blobs));
         let deployed = deployed.map(|&(id, _)| id);
-        if source_ids.iter().all(|&id| Some(id) == deployed) {
-            return encoded;
-        }
         let deployed_compiled = deployed.and_then(|id| encoded.add_compiled_policy(id, blobs));
         for id in source_ids.into_iter().filter(|&id| Some(id) != deployed) {
             let compiled = encoded.add_compiled_policy(id, blobs);
@@ -59,9 +56,9 @@ impl EncodedJob {
     }
 
     fn add_compiled_policy(&mut self, sources: BlobId, blobs: &mut BlobStore) -> Option<BlobId> {
-        let compiled = blobs.insert(blobs.get(sources)?.compile_policy()?);
-        self.compiled.push(CompiledReference { sources, compiled });
-        Some(compiled)
+        let compiled = blobs.get(sources)?.compile_policy()?;
+        self.compiled.push(CompiledReference::new(sources, &compiled));
+        Some(blobs.insert(compiled))
     }
 
     /// Lets workers derive blob `new` from `old`, if they differ little.
@@ -91,16 +88,21 @@ impl EncodedJob {
         self.inline_blobs.extend(blobs.get(id).filter(|_| id.length <= MAX_DIRECT_LENGTH));
     }
 
-    /// Lists the blobs that decoding needs.
+    /// Lists the blobs that a worker needs to start the job. Some jobs then turn out to need `source_ids` too.
     pub fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
         let compiled = self.compiled.iter().map(|reference| reference.compiled);
-        self.source_ids.iter().copied().chain(compiled).chain(self.assertions).chain([self.contents])
+        let policies = self.source_ids.iter().flat_map(|&id| CompiledReference::list_policy_blobs(&self.compiled, id));
+        policies.chain(compiled).chain(self.assertions).chain([self.contents])
     }
 
+    /// A policy that is compiled has [`CompiledReference::create_key`] instead of its sources.
     pub fn decode(&self, blobs: &BlobStore) -> anyhow::Result<Job> {
         let mut job: Job = blobs.decode(self.contents)?;
         for (sources, &id) in job.sources_mut().zip(&self.source_ids) {
-            *sources = blobs.decode_arc(id)?;
+            *sources = match CompiledReference::find(&self.compiled, id) {
+                Some(reference) => reference.create_key(),
+                None => blobs.decode_arc(id)?,
+            };
         }
         if let Some((assertions, id)) = job.assertions_mut().zip(self.assertions) {
             *assertions = blobs.decode(id)?;

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, BlobId};
+use crate::{Blob, BlobId, CompiledReference};
 
 /// The position of an entry in the Raft log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,9 +49,15 @@ impl Configuration {
         Blob::encode(self).id()
     }
 
-    /// Lists the blobs that a worker needs to run this configuration.
+    /// Lists the blobs that it names.
     pub fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
-        [self.placement, self.sources].into_iter().chain(self.network.list_blobs())
+        self.list_worker_blobs(&[])
+    }
+
+    /// Lists the blobs that a worker needs to run it, if it knows the compiled policies of `references`.
+    pub fn list_worker_blobs<'a>(&'a self, references: &[CompiledReference]) -> impl Iterator<Item = BlobId> + use<'a> {
+        let policy_blobs = CompiledReference::list_policy_blobs(references, self.sources);
+        [self.placement].into_iter().chain(policy_blobs).chain(self.network.list_blobs())
     }
 }
 

@@ -123,8 +123,8 @@ pub struct Directive {
     pub manifest: Option<Manifest>,
     /// The configuration to store and converge in a second table. Its removal without a commit is an abort.
     pub proposal: Option<Configuration>,
-    /// The compiled policy of `proposal`, unless it has the committed sources.
-    pub compiled: Option<CompiledReference>,
+    /// The compiled policies of `manifest` and `proposal`. A new leader omits the former until it has compiled it.
+    pub compiled: Vec<CompiledReference>,
     /// The newest version that every host that is not stopped has activated, for `status --node`.
     pub deployed_version: u64,
     /// The hosts that rollouts skip, each with the entry that says so.
@@ -270,4 +270,7 @@ pub enum JobError {
     /// A recheck found wrong routes.
     #[error("{0}")]
     Mismatch(String),
+    /// The job has read the sources of a policy. The worker fetches them and runs it again.
+    #[error("the job needs sources that it does not name")]
+    MissingSources,
 }

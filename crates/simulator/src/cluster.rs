@@ -23,6 +23,8 @@ pub(crate) trait ControlModel: Sized {
     fn get_active(&self) -> &Configuration;
     fn get_intent(&self) -> Intent;
     fn get_roster(&self) -> Roster;
+    /// Returns the blobs of the directive of `controller`.
+    fn get_blobs(&self, controller: ControllerId) -> &BlobStore;
     fn handle_message(cluster: &mut Cluster<Self>, controller: ControllerId, worker: WorkerId, message: WorkerMessage);
 }
 
@@ -69,6 +71,8 @@ pub(crate) struct Cluster<L> {
     pub(crate) intents: BTreeMap<(u64, u64), Intent>,
     /// Every proposal that a worker has stored, by its ID.
     pub(crate) proposed_intents: BTreeMap<BlobId, Intent>,
+    /// The sources of every configuration that a leader has named, which most workers never get.
+    pub(crate) sources: BlobStore,
     /// The proposal of each view that was reported for a prepared table.
     pub(crate) proposal_ids: BTreeMap<ViewId, BlobId>,
     /// Each (worker, version, epoch) that was ever on that worker's disk.
@@ -120,6 +124,7 @@ impl<L: ControlModel> Cluster<L> {
             leader,
             intents: BTreeMap::new(),
             proposed_intents: BTreeMap::new(),
+            sources: BlobStore::default(),
             proposal_ids: BTreeMap::new(),
             stored_versions: BTreeSet::new(),
             stored_sources: BTreeSet::new(),
@@ -227,6 +232,12 @@ impl<L: ControlModel> Cluster<L> {
     }
 
     pub(crate) fn send_to_worker(&mut self, controller: ControllerId, id: WorkerId, message: &ControllerMessage) {
+        if let ControllerMessage::Directive(directive) = message {
+            for configuration in directive.manifest.iter().map(|of| &of.configuration).chain(&directive.proposal) {
+                let sources = self.leader.get_blobs(controller).get(configuration.sources);
+                self.sources.insert(sources.expect("a leader has the blobs of its directive"));
+            }
+        }
         self.send_lossy((controller.0, id.0), (message.get_lane(), encode_value(message)), id, || {
             Delivery::Worker(Box::new(Input::Controller(controller, message.clone())))
         });
@@ -380,13 +391,12 @@ impl<L: ControlModel> Cluster<L> {
             self.stored_versions.insert((id, configuration.version, configuration.epoch));
             self.stored_sources.insert((id, configuration.version, configuration.sources));
         }
+        let blobs = snapshot.blobs.iter().chain(self.sources.iter()).collect();
         if let Some(active @ &Configuration { version, epoch, .. }) = snapshot.state.get_active() {
-            self.intents.entry((version, epoch)).or_insert_with(|| Intent::load(active, &snapshot.blobs));
+            self.intents.entry((version, epoch)).or_insert_with(|| Intent::load(active, &blobs));
         }
         if let Some(proposal) = &snapshot.state.proposal {
-            self.proposed_intents
-                .entry(proposal.compute_id())
-                .or_insert_with(|| Intent::load(proposal, &snapshot.blobs));
+            self.proposed_intents.entry(proposal.compute_id()).or_insert_with(|| Intent::load(proposal, &blobs));
         }
         self.get_disk(id).snapshot = snapshot;
         self.send_input(id, Input::Stored(Ok(())));

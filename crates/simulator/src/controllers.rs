@@ -129,6 +129,10 @@ impl ControlModel for Controllers {
         Intent::load(self.get_active(), &self.state.blobs)
     }
 
+    fn get_blobs(&self, controller: ControllerId) -> &metaroute_protocol::BlobStore {
+        self.leaders[&controller].1.get_directive_blobs()
+    }
+
     fn get_roster(&self) -> Roster {
         self.state.create_roster()
     }
@@ -267,6 +271,10 @@ impl Cluster {
             Output::Fold(task) => {
                 let input = task.fold_events();
                 self.schedule_step(move |cluster| _ = cluster.drive_leader(term, Some(input)));
+            }
+            Output::Compile(task) => {
+                let (input, delay) = (task.compile_policy(), self.draw_duration(MAX_STEP_SECONDS));
+                self.schedule_callback(delay, move |cluster| _ = cluster.drive_leader(term, Some(input)));
             }
             Output::ProbeProcess { id, boot_id } => self.probe_process(term, id, boot_id),
             Output::Response(id, result)

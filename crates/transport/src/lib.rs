@@ -31,5 +31,6 @@ pub use panics::{abort_on_panic, catch_database_panic};
 pub use ports::{allocate_local_nodes, choose_loopback_address};
 /// Metrics registered in this library's default registry appear at `/metrics`.
 pub use prometheus;
+pub use protocol_version::PROTOCOL_VERSION;
 pub use provisioning::{CONTROLLER_COUNT, add_node, create_cluster, create_local_cluster, write_bundle};
 pub use telemetry::{initialize_logging, render_metrics, wait_for_termination};

@@ -7,8 +7,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// Negotiated with ALPN. Increase it with any change of the messages between nodes, or of the packed weights in them.
-pub(crate) const PROTOCOL_VERSION: &str = "metaroute/12";
+/// Negotiated with ALPN. Increase it with any change of the messages between nodes, or of the packed weights and
+/// compiled policies in them.
+pub const PROTOCOL_VERSION: &str = "metaroute/12";
 /// Nodes redial many times a second.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 

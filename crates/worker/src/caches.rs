@@ -29,15 +29,22 @@ impl Caches {
     }
 }
 
-/// Returns the policy of the blob `sources`. It is compiled only if `executor` lacks it and `references` do not name it.
+/// Returns the policy of the blob `sources`. It is compiled only if `references` do not name it. Otherwise `blobs` need not
+/// have the sources.
 pub(crate) fn load_policy(
     executor: &Executor,
     sources: BlobId,
     references: &[CompiledReference],
     blobs: &BlobStore,
 ) -> anyhow::Result<Arc<CompiledPolicy>> {
-    let compiled = references.iter().find(|reference| reference.sources == sources);
-    let sources = blobs.decode_arc::<Sources>(sources)?;
-    let decode = || CompiledPolicy::decode(&blobs.get(compiled?.compiled)?, sources.clone());
-    Ok(executor.models().load_policy(&sources, decode)?)
+    let Some(reference) = CompiledReference::find(references, sources) else {
+        return Ok(executor.models().load_policy(&*blobs.decode_arc::<Sources>(sources)?, || None)?);
+    };
+    let key = reference.create_key();
+    let decode = || CompiledPolicy::decode_without_sources(&blobs.get(reference.compiled)?, key.clone());
+    let Ok(policy) = executor.models().load_policy(&key, decode) else {
+        anyhow::bail!("the compiled policy {:?} is missing or malformed", reference.compiled);
+    };
+    policy.attach_sources(|| blobs.decode_arc(sources).ok());
+    Ok(policy)
 }

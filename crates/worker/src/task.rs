@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use metaroute_analysis::{AnalysisError, Executor, JobOutput, NetworkState};
 use metaroute_engine::Progress;
-use metaroute_policy::{Timings, catch_panic, time_stage};
+use metaroute_policy::{Timings, catch_panic, ir::MissingSources, time_stage};
 use metaroute_protocol::{Blob, BlobStore, JobError, JobPriority, JobRequest, NetworkReference, encode_output};
 
 use crate::caches::{Caches, load_policy};
@@ -64,11 +64,11 @@ impl TaskRunner {
         compute: impl FnOnce(&Arc<Executor>) -> anyhow::Result<T>,
     ) -> Result<T, JobError> {
         let executor = self.caches.get_executor();
-        let result = catch_panic(|| compute(&executor)).map_err(|error| {
+        let result = catch_panic(|| MissingSources::catch(|| compute(&executor))).map_err(|error| {
             self.caches.discard_executor();
             JobError::Failed(error.to_string())
         })?;
-        result.map_err(|error| match error.downcast_ref() {
+        result.map_err(|MissingSources| JobError::MissingSources)?.map_err(|error| match error.downcast_ref() {
             Some(AnalysisError::Input(message)) => JobError::Input(message.clone()),
             Some(error @ AnalysisError::Mismatch(_)) => {
                 self.caches.discard_executor();

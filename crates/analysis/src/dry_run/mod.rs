@@ -177,7 +177,9 @@ struct SliceRun<'a> {
 
 impl<'a> SliceRun<'a> {
     fn new(inputs: &'a DryRun<'a>, slices: SliceSet, destinations: Vec<DestinationId>) -> Self {
-        let mut output = DryRunOutput { warnings: inputs.list_warnings(), ..DryRunOutput::default() };
+        // All slices would have the same ones, and a position needs the sources.
+        let input_warnings = if slices.owns_item(0) { inputs.list_warnings() } else { Vec::new() };
+        let mut output = DryRunOutput { input_warnings, ..DryRunOutput::default() };
         if inputs.base.is_some() {
             output.refused_rollouts = validation::list_unjudged_rollouts(inputs.events, inputs.model.network());
         }

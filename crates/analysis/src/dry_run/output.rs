@@ -30,6 +30,8 @@ pub(crate) struct DryRunOutput {
     pub(super) unknown_names: Vec<String>,
 
     pub(super) refused_rollouts: Vec<String>,
+    /// About the policy, the network and the assertions. Only the first slice has them.
+    pub(super) input_warnings: Vec<String>,
     pub(super) warnings: Vec<String>,
     /// Whether `warnings` has those of the [`CauseFinder`].
     pub(super) is_explained: bool,
@@ -131,13 +133,17 @@ impl DryRunOutput {
         }
         self.rollouts.iter_mut().zip(other.rollouts).for_each(|((_, own), (_, other))| own.merge(other));
         self.errors.extend(other.errors);
+        self.input_warnings.extend(other.input_warnings);
         if let Some((sweep, other)) = self.sweep.as_mut().zip(other.sweep) {
             sweep.merge(*other);
         }
     }
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
-        let Self { phases, states, rollouts, errors, unknown_names, refused_rollouts, mut warnings, .. } = self;
+        let Self {
+            phases, states, rollouts, errors, unknown_names, refused_rollouts, input_warnings, warnings, ..
+        } = self;
+        let mut warnings = [input_warnings, warnings].concat();
         let phases = phases.into_iter().enumerate().map(|(index, phase)| {
             warnings.extend(phase.dead_ends.list_warnings(index));
             PhaseReport::from_totals(&phase.totals, phase.version, measure_union(phase.intervals), network)

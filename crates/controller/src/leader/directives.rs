@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use metaroute_protocol::{
-    Blob, BlobId, BlobStore, ChunkRequest, Configuration, ControllerMessage, Directive, MAX_DIRECT_LENGTH, NodeState,
-    STATUS_INTERVAL, WorkerId, list_relays,
+    Blob, BlobId, BlobStore, ChunkRequest, CompiledReference, Configuration, ControllerMessage, Directive,
+    MAX_DIRECT_LENGTH, NodeState, STATUS_INTERVAL, WorkerId, list_relays,
 };
 
 use super::{Leader, Output, TICK_INTERVAL};
@@ -38,9 +38,18 @@ impl Directives {
     pub(super) fn set_waiting(&mut self, worker: WorkerId, is_waiting: bool) {
         _ = if is_waiting { self.waiting_workers.insert(worker) } else { self.waiting_workers.remove(&worker) };
     }
+
+    pub(super) fn find_compiled_policy(&self, sources: BlobId) -> Option<Blob> {
+        self.blobs.get(CompiledReference::find(&self.current.compiled, sources)?.compiled)
+    }
 }
 
 impl Leader {
+    /// Returns the blobs that the last directive names.
+    pub fn get_directive_blobs(&self) -> &BlobStore {
+        &self.directives.blobs
+    }
+
     pub(super) fn send_chunk(&mut self, worker: WorkerId, request: ChunkRequest) {
         let chunk = self.directives.blobs.read_chunk(request).or_else(|| self.scheduler.read_chunk(request));
         self.outputs.extend(chunk.map(|chunk| Output::Worker(worker, ControllerMessage::Chunk(chunk))));
@@ -120,16 +129,17 @@ impl Leader {
         let (published, tokens) = (&self.published.state, Blob::encode(&self.state.tokens));
         let intent = self.published.intent.as_ref();
         let patches = proposal.iter().flat_map(|proposal| proposal.patches.iter().copied());
+        let (reference, compiled) = self.compilation.get_policy().unzip();
         let directive = Directive {
             patches: intent.and_then(|intent| intent.snapshot_patch).into_iter().chain(patches).collect(),
             term: self.options.term,
             manifest: published.manifest.clone(),
             proposal: proposal.map(|proposal| proposal.configuration.clone()),
-            compiled: proposal.and_then(|proposal| proposal.compiled),
+            compiled: reference.into_iter().chain(proposal.and_then(|proposal| proposal.compiled)).collect(),
             deployed_version: self.state.deployed_version,
             stopped_hosts: self.state.list_stopped_hosts(),
             tokens: Some(tokens.id()),
-            rebuild_id: self.scheduler.get_running_mismatch().map(|mismatch| mismatch.rebuild_time.as_nanos() as u64),
+            rebuild_id: self.get_rebuild_id(),
             ..Directive::default()
         };
         let get_blob = |id: BlobId| {
@@ -137,9 +147,9 @@ impl Leader {
             committed.or_else(|| intent?.blobs.get(id)).or_else(|| proposal?.blobs.get(id))
         };
         let ids = published.get_active().into_iter().chain(&directive.proposal).flat_map(Configuration::list_blobs);
-        let ids = ids.chain(directive.compiled.map(|reference| reference.compiled));
+        let ids = ids.chain(directive.compiled.iter().map(|reference| reference.compiled));
         let ids = ids.chain(directive.patches.iter().flat_map(|patch| [patch.old, patch.patch]));
-        let blobs = ids.filter_map(get_blob).chain([tokens]).collect();
+        let blobs = ids.filter_map(get_blob).chain(compiled).chain([tokens]).collect();
         (directive, blobs)
     }
 }

@@ -14,7 +14,8 @@ use metaroute_transport::ClusterConfig;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    FoldTask, FoldedEvents, Intent, JobPlan, MergeTask, MergedOutput, ResolveTask, Resolved, RunningState, Submission,
+    CompileTask, CompiledSources, FoldTask, FoldedEvents, Intent, JobPlan, MergeTask, MergedOutput, ResolveTask,
+    Resolved, RunningState, Submission,
 };
 use crate::history::ChangeIndex;
 use crate::state::{Command, Rollout, State};
@@ -84,6 +85,8 @@ pub enum Input {
     Merged(MergedOutput),
     /// The answer to [`Output::Fold`].
     Folded(FoldedEvents),
+    /// The answer to [`Output::Compile`].
+    Compiled(CompiledSources),
     Worker(WorkerId, WorkerMessage),
     /// Optional: the worker's newest connection closed. This saves the silence timeout.
     WorkerDisconnected(WorkerId),
@@ -107,6 +110,8 @@ pub enum Output {
     Merge(Box<MergeTask>),
     /// Call [`FoldTask::fold_events`] on another thread.
     Fold(FoldTask),
+    /// Call [`CompileTask::compile_policy`] on another thread.
+    Compile(CompileTask),
     /// May be dropped if the worker is not connected or does not read.
     Worker(WorkerId, ControllerMessage),
     /// Try to prove that this process has ended. On success, pass `WorkerMessage::Stopped` as if the worker sent it.

@@ -7,6 +7,7 @@ mod acknowledgments;
 mod action_records;
 mod approvals;
 mod change_assertions;
+mod compilation;
 mod convergence;
 mod directives;
 mod event_list;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use approvals::derive_request_id;
+pub use compilation::{CompileTask, CompiledSources};
 pub use folding::{FoldTask, FoldedEvents};
 pub use intent::{Intent, JobPlan};
 pub use interface::*;
@@ -51,6 +53,7 @@ pub use submission::Submission;
 
 use self::scheduler::{Owner, Scheduler};
 use self::{
+    compilation::Compilation,
     convergence::Monitor,
     directives::Directives,
     folding::Folding,
@@ -83,6 +86,7 @@ pub struct Leader {
     intent: Option<Arc<Intent>>,
     published: Publication,
     folding: Folding,
+    compilation: Compilation,
     networks: Arc<NetworkCache>,
     declaration_checker: event_validation::DeclarationChecker,
     is_appending: bool,
@@ -123,6 +127,7 @@ impl Leader {
             intent: None,
             published: Publication::default(),
             folding: Folding::default(),
+            compilation: Compilation::default(),
             networks: options.environment.get_network_cache(),
             declaration_checker: Default::default(),
             is_appending: false,
@@ -180,6 +185,7 @@ impl Leader {
                 self.finish_job(result);
             }
             Input::Folded(folded) => self.folding.result = Some(folded),
+            Input::Compiled(compiled) => self.compilation.handle_result(compiled),
             Input::AppendFailed => self.is_appending = false,
             Input::LeadershipConfirmed => self.handle_confirmation(),
             Input::Worker(id, message) => self.handle_worker_message(id, message),
@@ -236,6 +242,7 @@ impl Leader {
         self.advance_reads();
         self.publish_events();
         self.answer_status_requests();
+        self.update_compilation();
         self.update_directive();
     }
 
@@ -381,7 +388,8 @@ impl Leader {
 
     fn dispatch_slices(&mut self, is_tick: bool) {
         self.scheduler.set_responsive(self.registry.list_responsive());
-        if let Some(intent) = self.published.intent.as_ref().filter(|_| is_tick) {
+        // A plan names the compiled policy, and this thread must not wait for it.
+        if let Some(intent) = self.published.intent.as_ref().filter(|_| is_tick && !self.compilation.is_running) {
             self.scheduler.start_background_jobs(self.now, intent, !self.state.rollouts.is_empty());
         }
         self.outputs.extend(self.scheduler.poll_outputs(self.now));

@@ -224,6 +224,7 @@ impl Driver {
             }
             Output::Merge(task) => _ = self.tasks.spawn_blocking(move || Some(task.merge_results())),
             Output::Fold(task) => _ = self.tasks.spawn_blocking(move || Some(task.fold_events())),
+            Output::Compile(task) => _ = self.tasks.spawn_blocking(move || Some(task.compile_policy())),
             Output::ProbeProcess { id, boot_id } => {
                 let input = Input::Worker(id, WorkerMessage::Stopped { boot_id });
                 self.tasks.spawn_blocking(move || controller.has_worker_ended(id, boot_id).then_some(input));

@@ -183,6 +183,7 @@ impl Cluster {
                 Output::Resolve(task) => inputs.push(task.resolve_edit(&ThreadEnvironment)),
                 Output::Merge(task) => inputs.push(task.merge_results()),
                 Output::Fold(task) => inputs.push(task.fold_events()),
+                Output::Compile(task) => inputs.push(task.compile_policy()),
                 Output::Worker(id, message) => self.handle_message(id, message),
                 Output::Response(id, result) => self.handle_response(id, *result),
                 Output::ProbeProcess { .. } | Output::Progress(..) => {}

@@ -1,9 +1,11 @@
 //! All that a model needs of a policy: its declarations, its prefix lists and the terms of its rules.
 
 use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use super::invariant::find_invariant_member;
 use super::term_builder::Terms;
@@ -11,7 +13,8 @@ use super::translate::compute_symbol_key;
 use super::{Fingerprint, ListTable, compute_fingerprint};
 use crate::weak_cache::{Retained, run_isolated};
 use crate::{
-    Action, Attribute, Component, Diagnostic, Operand, Policy, PrefixList, Program, Sources, Span, compile, time_stage,
+    Action, Attribute, AttributeSource, Component, Diagnostic, Operand, Policy, PrefixList, Program, Sources, Span,
+    compile, time_stage,
 };
 
 /// A policy in the form that workers receive. It has no syntax and no positions, and versions share its unchanged parts.
@@ -29,8 +32,38 @@ pub struct CompiledPolicy {
 /// What [`CompiledPolicy::load_policy`] returns.
 enum Source {
     Policy(Arc<Policy>),
-    /// They are compiled on first use.
-    Sources(Arc<Sources>, Locations, OnceLock<Arc<Policy>>),
+    Decoded(Decoded),
+}
+
+/// The parts of a policy that was compiled on another node.
+struct Decoded {
+    /// See [`CompiledPolicy::get_key`].
+    key: Arc<Sources>,
+    summary: PolicySummary,
+    locations: Locations,
+    sources: OnceLock<Arc<Sources>>,
+    /// `sources` are compiled on first use.
+    policy: OnceLock<Arc<Policy>>,
+}
+
+/// What a node can read of an encoded policy without decoding it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PolicySummary {
+    pub name: String,
+    /// Whether a model of it may call [`CompiledPolicy::load_policy`] to compute routes.
+    pub needs_sources: bool,
+}
+
+/// A computation has read the sources of a policy that was decoded without them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingSources;
+
+impl MissingSources {
+    /// Calls `compute`, which [`CompiledPolicy::sources`] may end by unwinding, as a cancellation does.
+    pub fn catch<T>(compute: impl FnOnce() -> T) -> Result<T, Self> {
+        catch_unwind(AssertUnwindSafe(compute))
+            .map_err(|payload| *payload.downcast().unwrap_or_else(|other| resume_unwind(other)))
+    }
 }
 
 /// What the warnings of a decoded policy need of its positions.
@@ -122,15 +155,15 @@ impl CompiledPolicy {
         Self::from_parts(declarations.into(), program.prefix_lists.clone(), rules, Source::Policy(policy))
     }
 
-    /// A policy that has been compiled elsewhere from `sources`.
+    /// A policy that has been compiled on another node.
     pub(super) fn from_decoded(
         declarations: Arc<Declarations>,
         (prefix_lists, decoded_lists): (Vec<PrefixList>, Retained),
         rules: Rules,
-        (sources, locations): (Arc<Sources>, Locations),
+        (key, summary, locations): (Arc<Sources>, PolicySummary, Locations),
     ) -> Self {
-        let policy =
-            Self::from_parts(declarations, prefix_lists, rules, Source::Sources(sources, locations, OnceLock::new()));
+        let decoded = Decoded { key, summary, locations, sources: OnceLock::new(), policy: OnceLock::new() };
+        let policy = Self::from_parts(declarations, prefix_lists, rules, Source::Decoded(decoded));
         Self { _decoded_lists: Some(decoded_lists), ..policy }
     }
 
@@ -166,10 +199,44 @@ impl CompiledPolicy {
         &self.lists
     }
 
+    /// Unwinds to [`MissingSources::catch`] if the policy was decoded without them.
     pub fn sources(&self) -> &Sources {
         match &self.source {
             Source::Policy(policy) => &policy.sources,
-            Source::Sources(sources, ..) => sources,
+            Source::Decoded(decoded) => {
+                decoded.sources.get().unwrap_or_else(|| resume_unwind(Box::new(MissingSources)))
+            }
+        }
+    }
+
+    /// Gives a policy that was decoded without its sources those of `load_sources`, if there are any.
+    pub fn attach_sources(&self, load_sources: impl FnOnce() -> Option<Arc<Sources>>) {
+        if let Source::Decoded(Decoded { sources, .. }) = &self.source
+            && sources.get().is_none()
+        {
+            load_sources().into_iter().for_each(|loaded| _ = sources.set(loaded));
+        }
+    }
+
+    /// Returns what identifies the policy in a job: its sources, or the value that stands for them on a worker.
+    pub fn get_key(&self) -> &Sources {
+        match &self.source {
+            Source::Policy(policy) => &policy.sources,
+            Source::Decoded(decoded) => &decoded.key,
+        }
+    }
+
+    pub(super) fn get_summary(&self) -> PolicySummary {
+        // The reference evaluator counts the routes of `max_prefixes`, and finds those that `within` eliminates.
+        let reads_rules = |attribute: &Attribute| {
+            matches!(attribute.source, AttributeSource::ClosedSession | AttributeSource::LinkRole { .. })
+        };
+        match &self.source {
+            Source::Policy(policy) => PolicySummary {
+                name: policy.name.clone(),
+                needs_sources: policy.program.attributes.iter().any(reads_rules),
+            },
+            Source::Decoded(decoded) => decoded.summary.clone(),
         }
     }
 
@@ -190,7 +257,7 @@ impl CompiledPolicy {
             Source::Policy(policy) => {
                 policy.warnings.iter().chain(network_warnings).map(|warning| format(warning.span, warning)).collect()
             }
-            Source::Sources(_, Locations { warnings, spans }, _) => {
+            Source::Decoded(Decoded { locations: Locations { warnings, spans }, .. }) => {
                 let located =
                     network_warnings.iter().map(|warning| format(spans[warning.span.start as usize], warning));
                 warnings.iter().cloned().chain(located).collect()
@@ -204,7 +271,7 @@ impl CompiledPolicy {
                 warnings: self.format_warnings(&[]),
                 spans: list_declared_spans(&mut policy.program.attributes.clone()).map(|span| *span).collect(),
             },
-            Source::Sources(_, locations, _) => locations.clone(),
+            Source::Decoded(decoded) => decoded.locations.clone(),
         }
     }
 
@@ -214,12 +281,13 @@ impl CompiledPolicy {
     }
 
     /// Returns the policy with its rules and positions, which the reference evaluator runs. If it was compiled on another
-    /// node, this compiles the sources, which takes a time and memory in proportion to them.
+    /// node, this compiles [`Self::sources`], which takes a time and memory in proportion to them.
     pub fn load_policy(&self) -> &Arc<Policy> {
         match &self.source {
             Source::Policy(policy) => policy,
-            Source::Sources(sources, _, policy) => policy.get().unwrap_or_else(|| {
+            Source::Decoded(Decoded { policy, .. }) => policy.get().unwrap_or_else(|| {
                 // A thread that waited in `get_or_init` could block the rayon task that compiles.
+                let sources = self.sources();
                 let compiled = time_stage("worker: compile", || compile(sources));
                 policy.get_or_init(|| compiled.expect("another node has compiled these sources").into())
             }),
@@ -228,7 +296,8 @@ impl CompiledPolicy {
 
     /// Compiles the sources again, and reuses nothing. Returns `None` if the result differs, which only a fault can cause.
     pub fn recompile(&self) -> Option<Self> {
-        let recompiled = run_isolated(|| Some(Self::new(Policy::compile_uncached(self.sources())?.into())))?;
+        let sources = self.sources();
+        let recompiled = run_isolated(|| Some(Self::new(Policy::compile_uncached(sources)?.into())))?;
         let has_same_program = |policy: &Arc<Policy>| policy.program == recompiled.load_policy().program;
         (recompiled.fingerprint == self.fingerprint && self.get_policy().is_none_or(has_same_program))
             .then_some(recompiled)
@@ -237,12 +306,12 @@ impl CompiledPolicy {
 
 impl PartialEq for CompiledPolicy {
     fn eq(&self, other: &Self) -> bool {
-        std::ptr::eq(self, other) || (self.fingerprint == other.fingerprint && self.sources() == other.sources())
+        std::ptr::eq(self, other) || (self.fingerprint == other.fingerprint && self.get_key() == other.get_key())
     }
 }
 
 impl fmt::Debug for CompiledPolicy {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "CompiledPolicy({}, {:032x})", self.sources().root, self.fingerprint)
+        write!(formatter, "CompiledPolicy({}, {:032x})", self.get_key().root, self.fingerprint)
     }
 }

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use crate::{AbsentRank, MemberPattern};
 
-pub use compiled::CompiledPolicy;
+pub use compiled::{CompiledPolicy, MissingSources, PolicySummary};
 pub use difference::{Guard, ProgramDifference};
 pub use encoding::{Encoded, EncodedNode};
 pub use list_table::{ListChange, ListReference, ListTable};

@@ -8,7 +8,7 @@ use rand::Rng;
 
 use crate::cluster::ControlModel;
 use crate::controllers::{Cluster, Controllers};
-use crate::fixtures::{create_network, load_policy};
+use crate::fixtures::create_network;
 
 const WORKER_COUNT: u32 = 15;
 const POLICY_LENGTH: usize = 6_000_000;
@@ -25,12 +25,13 @@ fn start_first_rollout(seed: u64) -> Cluster {
     cluster
 }
 
-/// The policies differ in their first `changed_length` bytes.
+/// The policies differ in their first `changed_length` bytes. They declare external routers, so workers need their sources.
 fn create_large_policy(changed_length: usize) -> Policy {
     let format_line =
         |offset| if offset < changed_length { format!("#{offset:x<98}\n") } else { format!("#{offset:y<98}\n") };
-    let sources = &load_policy("rasmark").sources;
-    let text = (0..POLICY_LENGTH).step_by(100).map(format_line).collect::<String>() + &sources.files[&sources.root];
+    let rules = "external router.name == \"outside\"
+        policy hops = distance(max = 99) { originate 0  receive keep  extend add 1 }";
+    let text = (0..POLICY_LENGTH).step_by(100).map(format_line).collect::<String>() + rules;
     compile(&Sources::from_text("large.mr", text)).unwrap()
 }
 

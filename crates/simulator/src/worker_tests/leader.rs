@@ -89,9 +89,13 @@ impl Leader {
     fn create_configuration(&mut self, version: u64, intent: Intent) -> Configuration {
         let mut inventory = intent.network.clone();
         inventory.reset_events();
+        let sources = Blob::from_value(intent.policy.sources.clone());
+        let compiled = sources.compile_policy().unwrap();
+        self.directive.compiled.push(CompiledReference::new(sources.id(), &compiled));
+        self.blobs.insert(compiled);
         let configuration = Configuration {
             version,
-            sources: self.blobs.insert(Blob::from_value(intent.policy.sources.clone())),
+            sources: self.blobs.insert(sources),
             epoch: self.intents.len() as u64,
             network: NetworkReference {
                 inventory: self.blobs.insert(Blob::from_value(inventory)),
@@ -113,6 +117,10 @@ impl ControlModel for Leader {
 
     fn get_intent(&self) -> Intent {
         self.intents[&(self.get_active().version, self.get_active().epoch)].clone()
+    }
+
+    fn get_blobs(&self, _: ControllerId) -> &BlobStore {
+        &self.blobs
     }
 
     fn get_roster(&self) -> Roster {

@@ -24,6 +24,9 @@ struct QueuedJob {
     request: JobRequest,
     state: JobState,
     start_time: Duration,
+    /// Set once it has failed for the lack of its sources.
+    needs_sources: bool,
+    is_cancelled: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +41,10 @@ impl QueuedJob {
         TaskId(self.controller, self.request.id)
     }
 
+    fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.request.list_blobs().chain(self.request.job.source_ids.iter().copied().filter(|_| self.needs_sources))
+    }
+
     fn get_pool(&self) -> Pool {
         Pool::from(&self.request)
     }
@@ -50,7 +57,7 @@ pub(super) struct JobQueue {
     /// The blobs of the last job of each priority, which its next slice, its retry or a prepare needs.
     recent_blobs: BTreeMap<JobPriority, Vec<BlobId>>,
     /// Those of the last jobs, the newest last. One of them may be deployed, and is then the base of all patches.
-    pub(super) compiled_policies: Vec<CompiledReference>,
+    compiled_policies: Vec<CompiledReference>,
     slicers: BTreeMap<Pool, TimeSlicer>,
 }
 
@@ -60,7 +67,8 @@ impl JobQueue {
         let patched = request.job.patches.iter().map(|patch| patch.old);
         self.recent_blobs.insert(request.priority, request.list_blobs().chain(patched).collect());
         request.job.compiled.iter().for_each(|&reference| self.retain_compiled_policy(reference));
-        let job = QueuedJob { controller, request, state: JobState::Queued, start_time: Duration::ZERO };
+        let (state, start_time) = (JobState::Queued, Duration::ZERO);
+        let job = QueuedJob { controller, request, state, start_time, needs_sources: false, is_cancelled: false };
         if self.jobs.iter().any(|other| other.get_task_id() == job.get_task_id()) {
             return true;
         }
@@ -78,7 +86,18 @@ impl JobQueue {
     /// Removes the queued jobs that match, and returns the running ones that do.
     pub(super) fn cancel_jobs(&mut self, is_match: impl Fn(ControllerId, JobId) -> bool) -> Vec<TaskId> {
         self.jobs.retain(|job| job.state != JobState::Queued || !is_match(job.controller, job.request.id));
+        self.jobs.iter_mut().for_each(|job| job.is_cancelled |= is_match(job.controller, job.request.id));
         self.jobs.iter().filter(|job| is_match(job.controller, job.request.id)).map(QueuedJob::get_task_id).collect()
+    }
+
+    /// Queues task `id` again, to run with its sources. Returns false if it has had them, or is cancelled.
+    pub(super) fn retry_with_sources(&mut self, id: TaskId) -> bool {
+        let job = self.jobs.iter_mut().find(|job| job.get_task_id() == id && !job.needs_sources && !job.is_cancelled);
+        job.map(|job| (job.state, job.needs_sources) = (JobState::Queued, true)).is_some()
+    }
+
+    pub(super) fn list_sources(&self) -> impl Iterator<Item = BlobId> {
+        self.jobs.iter().flat_map(|job| job.request.job.source_ids.iter().copied())
     }
 
     pub(super) fn finish_task(&mut self, now: Duration, id: TaskId) {
@@ -95,7 +114,7 @@ impl JobQueue {
     }
 
     pub(super) fn list_required_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.jobs.iter().flat_map(|job| job.request.list_blobs())
+        self.jobs.iter().flat_map(QueuedJob::list_blobs)
     }
 
     pub(super) fn list_patches(&self) -> impl Iterator<Item = &PatchReference> {
@@ -141,13 +160,14 @@ impl JobQueue {
             job.state == JobState::Queued
                 && !(is_converging && job.get_pool() == Pool::Background)
                 && self.list_started(job.get_pool()).all(|state| can_overtake && state == JobState::Long)
-                && job.request.list_blobs().all(|blob| blobs.contains(blob))
+                && job.list_blobs().all(|blob| blobs.contains(blob))
         };
         let candidates = self.jobs.iter().enumerate().filter(|(_, job)| can_start(job));
         let (index, _) = candidates.min_by_key(|(_, job)| job.request.priority)?;
         let job = &mut self.jobs[index];
         (job.state, job.start_time) = (JobState::Running, now);
-        let task = WorkerTask { request: job.request.clone(), blobs: blobs.select_blobs(job.request.list_blobs()) };
+        let blobs = blobs.select_blobs(job.request.list_blobs().chain(job.request.job.source_ids.iter().copied()));
+        let task = WorkerTask { request: job.request.clone(), blobs };
         Some((job.get_task_id(), task))
     }
 

@@ -27,8 +27,8 @@ use self::{
 };
 use crate::{RoutingInput, RoutingOutput, RoutingStatus, TableSet};
 use metaroute_protocol::{
-    Assignment, Configuration, ControllerId, ControllerMessage, Directive, HeldJobs, JobError, JobId, LogPosition,
-    Relay, SILENCE_TIMEOUT, STATUS_INTERVAL, ShardId, WorkerId, WorkerMessage, WorkerStatus,
+    Assignment, CompiledReference, Configuration, ControllerId, ControllerMessage, Directive, HeldJobs, JobError,
+    JobId, LogPosition, Relay, SILENCE_TIMEOUT, STATUS_INTERVAL, ShardId, WorkerId, WorkerMessage, WorkerStatus,
 };
 
 /// The sender of the newest directive.
@@ -203,6 +203,9 @@ impl Worker {
             }
             Input::Routing(RoutingOutput::Status(status)) => self.routing_status = *status,
             Input::Routing(RoutingOutput::Read(number, result)) => self.finish_read(number, result),
+            Input::TaskFinished(task, Err(JobError::MissingSources)) if self.jobs.retry_with_sources(task) => {
+                self.transfers.keeps_sources = true
+            }
             Input::TaskFinished(task @ TaskId(controller, id), result) => {
                 self.jobs.finish_task(self.now, task);
                 self.outputs.push_back(Output::Controller(controller, WorkerMessage::JobResult { id, result }));
@@ -224,8 +227,9 @@ impl Worker {
                     .into_iter()
                     .for_each(|lease| self.leases.handle_peer_lease(self.now, lease, heartbeat.stored));
                 self.relay_api_tokens(peer, heartbeat.api_tokens);
-                let has_manifest =
-                    heartbeat.manifest.is_some_and(|manifest| self.replica.handle_manifest(self.now, manifest));
+                let has_manifest = heartbeat.manifest.is_some_and(|(manifest, reference)| {
+                    self.replica.handle_manifest(self.now, manifest) | self.replica.handle_peer_reference(reference)
+                });
                 let has_roster = heartbeat.roster.is_some_and(|roster| self.replica.handle_roster(roster));
                 if has_roster {
                     self.configure_peers();
@@ -296,7 +300,7 @@ impl Worker {
             self.replica.handle_manifest(self.now, manifest);
         }
         self.replica.set_proposal(directive.proposal);
-        self.transfers.compiled = directive.compiled;
+        self.replica.desired.select_references(&directive.compiled);
         directive.compiled.into_iter().for_each(|reference| self.jobs.retain_compiled_policy(reference));
         self.requested_rebuild_id = directive.rebuild_id.or(self.requested_rebuild_id);
         self.replica.must_store_confirmed = directive.must_store_confirmed;
@@ -353,19 +357,15 @@ impl Worker {
         }
         let stored = shard.and(Some(&self.replica.stored));
         let active = stored.and_then(DurableState::get_active);
-        // Waiting for the compiled policy is much faster than compiling the sources.
-        let awaited = self.transfers.compiled.filter(|reference| !self.replica.blobs.contains(reference.compiled));
-        let prepared = stored.and_then(|stored| stored.proposal.as_ref()).filter(|&proposal| {
-            awaited.is_none_or(|reference| reference.sources != proposal.sources)
-                || self.tables.prepared.as_ref() == Some(proposal)
-        });
-        let must_rebuild = self.applied_rebuild_id != self.requested_rebuild_id;
+        let (prepared, compiled) = (stored.and_then(|stored| stored.proposal.as_ref()), &self.replica.stored.compiled);
+        let is_recompiled =
+            |old: &CompiledReference| CompiledReference::find(compiled, old.sources).is_some_and(|new| new != *old);
+        let must_rebuild =
+            self.applied_rebuild_id != self.requested_rebuild_id || self.tables.compiled.iter().any(is_recompiled);
         self.applied_rebuild_id = self.requested_rebuild_id;
         if must_rebuild || (active, prepared) != (self.tables.active.as_ref(), self.tables.prepared.as_ref()) {
-            let mut compiled = if must_rebuild { Vec::new() } else { self.jobs.compiled_policies.clone() };
-            compiled.retain(|reference| active.iter().chain(&prepared).any(|table| table.sources == reference.sources));
-            let blobs = self.replica.stored.list_blobs().chain(compiled.iter().map(|reference| reference.compiled));
-            let blobs = self.replica.blobs.select_blobs(blobs);
+            let (compiled, blobs) =
+                (compiled.clone(), self.replica.blobs.select_blobs(self.replica.stored.list_blobs()));
             self.tables = TableSet { active: active.cloned(), prepared: prepared.cloned(), compiled, blobs };
             self.configure_count += 1;
             let create_input = if must_rebuild { RoutingInput::Rebuild } else { RoutingInput::Configure };

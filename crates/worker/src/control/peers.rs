@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use super::session::{Disposition, Heartbeat, Payload, Session, SessionEnd};
 use crate::{Envelope, Output, PeerMessage, PeerState, RoutingInput, TableMessage, WorkerOptions};
-use metaroute_protocol::{Assignment, BlobId, Lease, LogPosition, Manifest, Roster, ShardId, WorkerId};
+use metaroute_protocol::{
+    Assignment, BlobId, CompiledReference, Lease, LogPosition, Manifest, Roster, ShardId, WorkerId,
+};
 
 /// With more peers than this, heartbeats take a large part of one core. Established sessions then get only
 /// [`MIN_HEARTBEATS_PER_TIMEOUT`].
@@ -56,7 +58,7 @@ pub(super) struct Peers {
     heal_deadline: Option<Duration>,
     last_token: SessionEnd,
     /// The stored manifest, which is passed to peers that lag.
-    manifest: Option<Manifest>,
+    manifest: Option<(Manifest, Option<CompiledReference>)>,
     peers: BTreeMap<WorkerId, Peer>,
     roster: Option<Arc<Roster>>,
     /// The neighboring shards that have no host. They are down.
@@ -117,7 +119,8 @@ impl Peers {
     pub(super) fn configure(
         &mut self,
         now: Duration,
-        (manifest, roster): (Option<Manifest>, Option<Arc<Roster>>),
+        manifest: Option<(Manifest, Option<CompiledReference>)>,
+        roster: Option<Arc<Roster>>,
         neighbor_shards: BTreeSet<ShardId>,
     ) {
         (self.manifest, self.roster) = (manifest, roster.clone());
@@ -320,7 +323,7 @@ impl Peers {
 
     fn create_heartbeat(&mut self, now: Duration, id: WorkerId) -> Heartbeat {
         let (lease, peer) = (self.grant_lease(now, id), &self.peers[&id]);
-        let stored = self.manifest.as_ref().map(|manifest| manifest.position);
+        let stored = self.manifest.as_ref().map(|(manifest, _)| manifest.position);
         let roster_position = self.roster.as_ref().map(|roster| roster.position);
         let needs_lease = self.lease_end_time.is_none_or(|end_time| end_time < now + self.failure_timeout / 2);
         Heartbeat {

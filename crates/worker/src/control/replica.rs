@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use metaroute_protocol::{
-    Blob, BlobId, BlobStore, Configuration, HistoryId, LogPosition, Manifest, Placement, Roster, ShardId,
+    Blob, BlobId, BlobStore, CompiledReference, Configuration, HistoryId, LogPosition, Manifest, Placement, Roster,
+    ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,8 @@ pub struct DurableState {
     pub replaced_confirmed: Option<LogPosition>,
     /// A new one applies before it is stored, so that a worker with a full disk is fenced too.
     pub roster: Option<Arc<Roster>>,
+    /// For the sources of `manifest` and of `proposal`. Formats 1 to 5 have those sources instead.
+    pub compiled: Vec<CompiledReference>,
 }
 
 impl DurableState {
@@ -42,7 +45,7 @@ impl DurableState {
     }
 
     fn get_highest_version(&self) -> u64 {
-        let versions = self.get_active().into_iter().chain(&self.proposal).map(|configuration| configuration.version);
+        let versions = self.list_configurations().map(|configuration| configuration.version);
         versions.fold(self.discarded_version, u64::max)
     }
 
@@ -54,9 +57,32 @@ impl DurableState {
         }
     }
 
-    /// Lists the blobs that the state names.
+    pub(super) fn list_configurations(&self) -> impl Iterator<Item = &Configuration> {
+        self.get_active().into_iter().chain(&self.proposal)
+    }
+
+    /// Lists the blobs that the state needs.
     pub fn list_blobs(&self) -> impl Iterator<Item = BlobId> {
-        self.get_active().into_iter().chain(&self.proposal).flat_map(Configuration::list_blobs).chain(self.tokens)
+        let list_blobs = |configuration| Configuration::list_worker_blobs(configuration, &self.compiled);
+        self.list_configurations().flat_map(list_blobs).chain(self.tokens)
+    }
+
+    pub(super) fn list_active_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.get_active().into_iter().flat_map(|active| active.list_worker_blobs(&self.compiled))
+    }
+
+    pub(super) fn has_active_blobs(&self, blobs: &BlobStore) -> bool {
+        self.list_active_blobs().all(|id| blobs.contains(id))
+    }
+
+    pub fn find_reference(&self, sources: BlobId) -> Option<CompiledReference> {
+        CompiledReference::find(&self.compiled, sources)
+    }
+
+    /// Keeps one reference for each configuration, if possible one of `preferred`.
+    pub(super) fn select_references(&mut self, preferred: &[CompiledReference]) {
+        let find_reference = |sources| CompiledReference::find(preferred, sources).or(self.find_reference(sources));
+        self.compiled = self.list_configurations().filter_map(|of| find_reference(of.sources)).collect();
     }
 }
 
@@ -88,6 +114,7 @@ impl Replica {
         // Only the leader knows whether the rollout is still in progress.
         let mut state = DurableState { proposal: None, ..loaded.clone() };
         state.retain_highest_version(&loaded);
+        state.select_references(&[]);
         Self {
             blobs,
             deployment_position: state.confirmed,
@@ -115,6 +142,13 @@ impl Replica {
         is_newer
     }
 
+    /// Adopts `reference` if the desired state has none for its sources, and returns whether it did.
+    pub(super) fn handle_peer_reference(&mut self, reference: Option<CompiledReference>) -> bool {
+        let known = self.desired.compiled.clone();
+        self.desired.select_references(&[&known, reference.as_slice()].concat());
+        self.desired.compiled != known
+    }
+
     /// Adopts `roster` if it is newer than any known, and returns whether it is.
     pub(super) fn handle_roster(&mut self, roster: Arc<Roster>) -> bool {
         let is_newer = self.desired.roster.as_ref().is_none_or(|known| roster.position > known.position);
@@ -126,12 +160,18 @@ impl Replica {
 
     /// Returns to the stored state if a blob of the desired manifest is missing, and returns whether it did.
     pub(super) fn discard_incomplete_manifest(&mut self) -> bool {
-        let is_incomplete = self.writing.is_none()
-            && self.desired.get_active().is_some_and(|active| !active.list_blobs().all(|id| self.blobs.contains(id)));
+        let is_incomplete = self.writing.is_none() && !self.desired.has_active_blobs(&self.blobs);
         if is_incomplete {
-            let DurableState { manifest, proposal, deployed_version, discarded_version, .. } = self.stored.clone();
-            self.desired =
-                DurableState { manifest, proposal, deployed_version, discarded_version, ..self.desired.clone() };
+            let DurableState { manifest, proposal, deployed_version, discarded_version, compiled, .. } =
+                self.stored.clone();
+            self.desired = DurableState {
+                manifest,
+                proposal,
+                deployed_version,
+                discarded_version,
+                compiled,
+                ..self.desired.clone()
+            };
             self.lag_start = None;
         }
         is_incomplete
@@ -188,14 +228,17 @@ impl Replica {
         if self.writing.is_some() || self.failure.as_ref().is_some_and(|&(_, retry_time)| now < retry_time) {
             return None;
         }
-        let is_complete = |configuration: &Configuration| configuration.list_blobs().all(|id| self.blobs.contains(id));
-        if !self.desired.get_active().is_none_or(is_complete) {
+        if !self.desired.has_active_blobs(&self.blobs) {
             return None;
         }
         let mut state = self.desired.clone();
+        state.compiled.extend(&self.stored.compiled);
+        let is_complete = |of: &Configuration| of.list_worker_blobs(&state.compiled).all(|id| self.blobs.contains(id));
         if let Some(incomplete) = state.proposal.take_if(|proposal| !is_complete(proposal)) {
-            state.proposal = self.stored.proposal.clone().filter(|stored| stored.version == incomplete.version);
+            state.proposal =
+                self.stored.proposal.clone().filter(|old| old.version == incomplete.version && is_complete(old));
         }
+        state.select_references(&[]);
         if state.tokens.is_some_and(|tokens| !self.blobs.contains(tokens)) {
             (state.tokens, state.confirmed) = (self.stored.tokens, self.stored.confirmed);
         }
@@ -221,7 +264,7 @@ impl Replica {
 
     /// Lists the neighbors of `shard` in the stored placements.
     pub(super) fn list_neighbors(&self, shard: ShardId) -> BTreeSet<ShardId> {
-        let configurations = self.stored.get_active().into_iter().chain(&self.stored.proposal);
+        let configurations = self.stored.list_configurations();
         // Routing decodes the same blob, and reports the error if it is malformed.
         let placements =
             configurations.filter_map(|configuration| self.blobs.decode_arc::<Placement>(configuration.placement).ok());

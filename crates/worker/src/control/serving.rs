@@ -34,7 +34,10 @@ impl Worker {
         self.next_assignment = roster.as_ref().and_then(|roster| roster.find_next_assignment(id));
         self.update_serving();
         let neighbors = self.assignment.map(|assignment| self.replica.list_neighbors(assignment.shard));
-        self.peers.configure(self.now, (self.replica.stored.manifest.clone(), roster), neighbors.unwrap_or_default());
+        let stored = &self.replica.stored;
+        let reference = stored.get_active().and_then(|active| stored.find_reference(active.sources));
+        let manifest = stored.manifest.clone().map(|manifest| (manifest, reference));
+        self.peers.configure(self.now, manifest, roster, neighbors.unwrap_or_default());
     }
 
     /// Starts or stops hosting routes if the conditions have changed, and tells the sessions what they may offer.
@@ -65,6 +68,8 @@ impl Worker {
         match &self.admission {
             _ if self.replica.is_stale(self.now, self.options.failure_timeout * MAX_CATCH_UP_FACTOR) => false,
             _ if self.is_serving => true,
+            // The disk had the compiled policy of another release.
+            _ if !stored.has_active_blobs(&self.replica.blobs) => false,
             Some(admission) => stored.get_position() >= admission.required_position,
             None => {
                 self.now >= self.recovery_deadline && stored.manifest.is_some() && stored.manifest == desired.manifest

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use metaroute_protocol::{Assignment, Blob, BlobId, Lane, Lease, LogPosition, Manifest, Roster};
+use metaroute_protocol::{Assignment, Blob, BlobId, CompiledReference, Lane, Lease, LogPosition, Manifest, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::{PeerState, TableMessage};
@@ -76,8 +76,8 @@ pub(super) struct Heartbeat {
     pub(super) stop_position: Option<LogPosition>,
     /// The sender's list of API tokens, and the log position at which it was current.
     pub(super) api_tokens: Option<(LogPosition, BlobId)>,
-    /// The sender's manifest, if the receiver's is older.
-    pub(super) manifest: Option<Manifest>,
+    /// The sender's manifest and its compiled policy, if the receiver's is older.
+    pub(super) manifest: Option<(Manifest, Option<CompiledReference>)>,
     /// The sender's roster, if the receiver's is older.
     pub(super) roster: Option<Arc<Roster>>,
 }

@@ -7,8 +7,7 @@ use super::fetch::{Fetcher, Source};
 use super::session::Payload;
 use crate::{Output, PeerMessage, Worker};
 use metaroute_protocol::{
-    BlobId, Chunk, ChunkRequest, CompiledReference, LogPosition, MAX_DIRECT_LENGTH, PatchReference, Relay, WorkerId,
-    WorkerMessage,
+    BlobId, Chunk, ChunkRequest, LogPosition, MAX_DIRECT_LENGTH, PatchReference, Relay, WorkerId, WorkerMessage,
 };
 
 /// The sources, the compiled policy and the inventory that a proposal patches, and two snapshots of events.
@@ -20,7 +19,8 @@ pub(super) struct Transfers {
     /// From the newest directive.
     pub(super) relays: Vec<Relay>,
     pub(super) patches: Vec<PatchReference>,
-    pub(super) compiled: Option<CompiledReference>,
+    /// Set once a job has needed sources. Later ones probably do too, so this worker keeps those of each version by its patch.
+    pub(super) keeps_sources: bool,
     /// The blobs that the last directives patched, the newest last. A job that was planned earlier may still name them.
     replaced_blobs: Vec<BlobId>,
     /// The current patches that gave another blob than they should.
@@ -76,8 +76,13 @@ impl Worker {
         self.transfers.uploads.retain(|_, upload| self.now < upload.deadline);
         // Fetching only for higher identifiers prevents a cycle of requests.
         let relayed = self.transfers.uploads.keys().filter(|(peer, _)| peer.id > self.options.id);
-        let mut required: Vec<_> = (self.replica.desired.list_blobs().chain(self.jobs.list_required_blobs()))
-            .chain(self.transfers.compiled.map(|reference| reference.compiled))
+        let desired = &self.replica.desired;
+        // A new leader names the compiled policy a moment later, and only that spreads between peers.
+        let has_reference = |&id: &BlobId| {
+            desired.find_reference(id).is_some() || desired.list_configurations().all(|of| of.sources != id)
+        };
+        let mut required: Vec<_> = (desired.list_blobs().filter(has_reference).chain(self.jobs.list_required_blobs()))
+            .chain(self.list_kept_sources())
             .chain(relayed.map(|&(_, blob)| blob))
             .collect();
         let patched = self.apply_patches(&mut required);
@@ -102,13 +107,22 @@ impl Worker {
         self.answer_chunk_requests();
     }
 
+    /// Lists the sources that this worker keeps although no job is known to need them: those that it has, or can patch.
+    fn list_kept_sources(&self) -> impl Iterator<Item = BlobId> {
+        let (Transfers { patches, keeps_sources, .. }, blobs) = (&self.transfers, &self.replica.blobs);
+        let can_patch = |id| {
+            patches.iter().chain(self.jobs.list_patches()).any(|patch| patch.new == id && blobs.contains(patch.old))
+        };
+        let sources = self.replica.desired.list_configurations().map(|of| of.sources).chain(self.jobs.list_sources());
+        sources.filter(move |&id| *keeps_sources && (blobs.contains(id) || can_patch(id)))
+    }
+
     /// Applies each patch that gives a missing blob of `required`. If its inputs are missing too, adds them to `required`.
     /// Returns the blobs that those patches will give.
     fn apply_patches(&mut self, required: &mut Vec<BlobId>) -> Vec<BlobId> {
         let (Transfers { patches, failed_patches, .. }, blobs) = (&mut self.transfers, &mut self.replica.blobs);
         let (patches, mut awaited) = (Vec::from_iter(patches.iter().chain(self.jobs.list_patches())), Vec::new());
-        let active = self.replica.desired.get_active();
-        let is_committed = |blob| active.is_some_and(|active| active.list_blobs().any(|id| id == blob));
+        let is_committed = |blob| self.replica.desired.list_active_blobs().any(|id| id == blob);
         failed_patches.retain(|failed| patches.contains(&failed));
         for &patch in &patches {
             if blobs.contains(patch.new) || !required.contains(&patch.new) || failed_patches.contains(patch) {
@@ -147,7 +161,7 @@ impl Worker {
     /// Lists the peers that have stored `blob`, then the relays if it is large, then the leader.
     fn list_sources(&self, blob: BlobId) -> Vec<Source> {
         let desired = &self.replica.desired;
-        let is_committed = desired.get_active().is_some_and(|active| active.list_blobs().any(|id| id == blob));
+        let is_committed = desired.list_active_blobs().any(|id| id == blob);
         let holders =
             self.peers.list_connected().filter(|&(_, stored)| is_committed && stored == desired.get_position());
         let mut peers: Vec<_> = holders.map(|(id, _)| Relay { id, address: self.peers.get_address(id) }).collect();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use metaroute_api::{
     ApiError, ApiResult, NetworkReader, async_trait, format_routes, parse_routes_request, to_audit_report,
 };
-use metaroute_policy::Sources;
+use metaroute_policy::{Sources, ir::PolicySummary};
 use metaroute_protocol::{
     AuditReport, AuditRequest, Blob, Identity, LocalReport, NodeState, NodeStatus, Placement, Query, ReadError,
     ReadRequest, RoutesRequest, RoutesResponse, Status, WorkerId, WorkerStatus,
@@ -80,7 +80,13 @@ impl Reader {
             placement.describe_hosts(&network, &roster, &mut nodes);
             (status.committed_version, status.deployed_version) =
                 (active.version, state.deployed_version.min(active.version));
-            status.policy_name = blobs.decode_arc::<Sources>(active.sources)?.find_policy_name().unwrap_or_default();
+            status.policy_name = match state.find_reference(active.sources) {
+                Some(reference) => {
+                    blobs.get(reference.compiled).and_then(|blob| Some(PolicySummary::decode(&blob)?.name))
+                }
+                None => blobs.decode_arc::<Sources>(active.sources).ok().and_then(|sources| sources.find_policy_name()),
+            }
+            .unwrap_or_default();
             status.router_count = network.router_count();
             (status.events, status.event_count) = network.summarize_events();
         }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use metaroute_protocol::{Blob, Roster, encode_value};
 use metaroute_transport::{
-    IncompatibleDatabase, begin_durable_write, catch_database_panic, has_database_content, load_database,
-    open_verified_database,
+    IncompatibleDatabase, PROTOCOL_VERSION, begin_durable_write, catch_database_panic, has_database_content,
+    load_database, open_verified_database,
 };
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -18,9 +18,12 @@ use crate::{DurableState, Snapshot};
 const FILE_NAME: &str = "worker.redb";
 /// Version 2 added trees. A blob of version 1 is one leaf, so no data is converted. Version 3 appended three fields to the
 /// state. Version 4 has the roster, and no longer the last admitted process. In version 5 a placement may have several planes.
-const FORMAT_VERSION: u32 = 5;
+/// Version 6 has compiled policies instead of sources, and after the state the protocol version that they belong to.
+const FORMAT_VERSION: u32 = 6;
 /// The encoded default values of the fields that version 3 appended.
 const FORMAT_3_FIELDS: &[u8] = &[0; 3];
+/// The same for version 6.
+const FORMAT_6_FIELDS: &[u8] = &[0];
 /// The format version and a postcard-encoded [`DurableState`].
 const STATE: TableDefinition<(), (u32, &[u8])> = TableDefinition::new("state");
 /// The own bytes of each node of each blob, by hash.
@@ -64,9 +67,10 @@ impl Storage {
             (1..=FORMAT_VERSION).contains(&format_version),
             IncompatibleDatabase(format!("the format version is {format_version}, expected 1 to {FORMAT_VERSION}"))
         );
-        let mut state = match format_version {
-            ..3 => decode_format_3(&[bytes, FORMAT_3_FIELDS].concat())?,
-            3 => decode_format_3(bytes)?,
+        let (mut state, protocol_version): (DurableState, &str) = match format_version {
+            ..3 => (decode_format_3(&[bytes, FORMAT_3_FIELDS].concat())?, PROTOCOL_VERSION),
+            3 => (decode_format_3(bytes)?, PROTOCOL_VERSION),
+            4 | 5 => (postcard::from_bytes(&[bytes, FORMAT_6_FIELDS].concat())?, PROTOCOL_VERSION),
             _ => postcard::from_bytes(bytes)?,
         };
         let table = transaction.open_table(BLOBS)?;
@@ -82,6 +86,9 @@ impl Storage {
             let placement = blobs.iter().find(|blob| blob.id() == manifest.configuration.placement);
             let roster = Roster::from_old_placement(manifest.position, placement.context("the placement is missing")?)?;
             state.roster = Some(Arc::new(roster));
+        }
+        if protocol_version != PROTOCOL_VERSION {
+            state.compiled.clear();
         }
         Ok(Snapshot { blobs: blobs.into_iter().collect(), state })
     }
@@ -127,6 +134,7 @@ fn decode_format_3(bytes: &[u8]) -> postcard::Result<DurableState> {
         history_id,
         replaced_confirmed,
         roster: None,
+        compiled: Vec::new(),
     })
 }
 
@@ -147,7 +155,7 @@ fn write_tables(
     Snapshot { state, blobs }: &Snapshot,
 ) -> anyhow::Result<HashSet<u128>> {
     let (transaction, mut hashes) = (begin_durable_write(database)?, HashSet::new());
-    transaction.open_table(STATE)?.insert((), (FORMAT_VERSION, &*encode_value(state)))?;
+    transaction.open_table(STATE)?.insert((), (FORMAT_VERSION, &*encode_value(&(state, PROTOCOL_VERSION))))?;
     let mut table = transaction.open_table(BLOBS)?;
     let read_hashes = || table.iter()?.map(|row| Ok(row?.0.value())).collect::<anyhow::Result<_>>();
     let mut obsolete_hashes = stored_hashes.map_or_else(read_hashes, Ok)?;
@@ -165,6 +173,8 @@ fn write_tables(
 
 #[cfg(test)]
 mod tests {
+    use metaroute_protocol::CompiledReference;
+
     use super::*;
 
     fn create_snapshot(text: &str) -> Snapshot {
@@ -232,11 +242,27 @@ mod tests {
     }
 
     #[test]
+    fn omits_the_compiled_policy_of_another_protocol_version() {
+        let (directory, mut snapshot) = (tempfile::tempdir().unwrap(), create_snapshot("text"));
+        let id = snapshot.state.tokens.unwrap();
+        snapshot.state.compiled = vec![CompiledReference { sources: id, compiled: id, needs_sources: false }];
+        let (mut storage, _) = Storage::open(directory.path()).unwrap();
+        storage.write_snapshot(&snapshot).unwrap();
+        let transaction = storage.database.as_ref().unwrap().begin_write().unwrap();
+        let record = encode_value(&(&snapshot.state, "metaroute/0"));
+        transaction.open_table(STATE).unwrap().insert((), (FORMAT_VERSION, &*record)).unwrap();
+        transaction.commit().unwrap();
+        drop(storage);
+        snapshot.state.compiled.clear();
+        assert_eq!(Storage::open(directory.path()).unwrap().1, snapshot);
+    }
+
+    #[test]
     fn refuses_another_format_version() {
         let error = open_after_edit(|transaction, _| {
             transaction.open_table(STATE).unwrap().insert((), (FORMAT_VERSION + 1, &[][..])).unwrap();
         });
-        assert!(error.contains("the format version is 6, expected 1 to 5"), "{error}");
+        assert!(error.contains("the format version is 7, expected 1 to 6"), "{error}");
     }
 
     #[test]

@@ -33,7 +33,7 @@ use metaroute_protocol::{
 pub struct TableSet {
     pub active: Option<Configuration>,
     pub prepared: Option<Configuration>,
-    /// Those that jobs have brought. The sources of another configuration are compiled here.
+    /// The sources of a configuration without one are compiled here.
     pub compiled: Vec<CompiledReference>,
     pub blobs: BlobStore,
 }

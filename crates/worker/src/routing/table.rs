@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::anyhow;
 use metaroute_engine::{Checkpoint, Model, ShardSetup};
 use metaroute_network::Network;
-use metaroute_policy::{compile, memo};
+use metaroute_policy::memo;
 use metaroute_protocol::{
     Blob, BlobStore, CompiledReference, Configuration, Convergence, Placement, ShardId, TableStatus,
 };
@@ -20,6 +19,8 @@ use crate::{PeerState, TableMessage};
 
 pub(super) struct VersionTable {
     configuration: Configuration,
+    /// What its policy is loaded from.
+    policy_blobs: (Vec<CompiledReference>, BlobStore),
     identity: TableIdentity,
     placement: Arc<Placement>,
     network: Network,
@@ -87,6 +88,10 @@ impl VersionTable {
         };
         tracing::debug!(version = configuration.version, "built a table");
         Ok(Self {
+            policy_blobs: (
+                compiled.to_vec(),
+                blobs.select_blobs(CompiledReference::list_policy_blobs(compiled, configuration.sources)),
+            ),
             setup,
             network,
             stable,
@@ -247,8 +252,9 @@ impl VersionTable {
         };
         tracing::error!(version = self.identity.version, "a peer encodes routes differently: recompiling the policy");
         memo::clear_cache();
-        let policy = compile(setup.model().compiled_policy().sources()).map_err(|error| anyhow!("{error}"));
-        match policy.and_then(|policy| Ok(Model::new(policy.into(), self.network.clone())?)) {
+        let (compiled, blobs) = &self.policy_blobs;
+        let policy = load_policy(&Default::default(), self.configuration.sources, compiled, blobs);
+        match policy.and_then(|policy| Ok(Model::build(policy, self.network.clone(), None)?)) {
             Ok(model) => {
                 let plane = self.placement.find_plane(local).expect("only a member has a setup");
                 *setup = Arc::new(ShardSetup::in_plane(model.into(), plane, local, None));

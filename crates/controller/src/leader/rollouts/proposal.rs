@@ -22,7 +22,6 @@ pub(in crate::leader) struct Proposal {
     pub(in crate::leader) configuration: Configuration,
     /// Of `configuration`.
     pub(super) id: BlobId,
-    /// `None` if the sources are those of the committed version.
     pub(in crate::leader) compiled: Option<CompiledReference>,
     pub(in crate::leader) blobs: BlobStore,
     /// Each turns a committed blob into a proposed one, and is among `blobs`.

@@ -85,6 +85,11 @@ impl BackgroundJobs {
         plans.flat_map(|plans| plans.rechecks.iter().chain([&plans.warm_up]))
     }
 
+    /// Plans the next jobs again, since the current plans may name another compilation of the policy.
+    pub(super) fn discard_round(&mut self) {
+        self.round = None;
+    }
+
     pub(super) fn has_round(&self) -> bool {
         self.round.is_some()
     }

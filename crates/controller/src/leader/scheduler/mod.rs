@@ -169,6 +169,7 @@ impl Scheduler {
             Err(JobError::Failed(message) | JobError::Mismatch(message)) => {
                 Err(ApiError::internal(format!("worker-{worker}: {message}")))
             }
+            Err(error @ JobError::MissingSources) => Err(ApiError::internal(format!("worker-{worker}: {error}"))),
             Ok(bytes) => Ok(bytes),
         };
         let key = self.workers.update_queue(worker)?.finish_task(id)?;
@@ -208,6 +209,10 @@ impl Scheduler {
         if self.jobs.values().filter(|job| matches!(job.owner, Owner::Rollout(_))).count() < 2 {
             self.background.start_jobs(now, intent, &self.workers, &mut self.next_number, &mut self.outputs);
         }
+    }
+
+    pub(super) fn discard_background_plans(&mut self) {
+        self.background.discard_round();
     }
 
     pub(super) fn get_recheck(&mut self) -> &mut recheck::Recheck {

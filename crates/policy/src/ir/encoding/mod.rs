@@ -19,7 +19,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 
 use super::CompiledPolicy;
-use super::compiled::{Declarations, Locations, Rules};
+use super::compiled::{Declarations, Locations, PolicySummary, Rules};
 use super::term::{RuleTerm, create_constant};
 use super::term_builder::Terms;
 use crate::weak_cache::{find_value, insert_value};
@@ -43,8 +43,15 @@ pub struct Encoded<N> {
     _terms: Option<Arc<Rules>>,
 }
 
-/// [`Terms::rule_count`] and [`Rules::known_members`].
-type Metadata = (usize, Vec<Option<Operand>>);
+/// The summary, [`Terms::rule_count`] and [`Rules::known_members`].
+type Metadata = (PolicySummary, usize, Vec<Option<Operand>>);
+
+impl PolicySummary {
+    /// Returns `None` if `root` is not a result of [`CompiledPolicy::encode`].
+    pub fn decode(root: &impl EncodedNode) -> Option<Self> {
+        Some(postcard::from_bytes::<Metadata>(root.children().get(2)?.get_bytes()).ok()?.0)
+    }
+}
 
 impl<N: EncodedNode> Encoded<N> {
     fn from_parts(parts: Vec<Arc<Self>>) -> Self {
@@ -125,7 +132,9 @@ impl CompiledPolicy {
         let parts = [
             Encoded::from_bytes(self.declarations.encode()),
             lists,
-            Encoded::from_leaf(postcard::to_stdvec(&(rule_count, known_members)).expect("the length is known")),
+            Encoded::from_leaf(
+                postcard::to_stdvec(&(self.get_summary(), rule_count, known_members)).expect("the length is known"),
+            ),
             Encoded::from_bytes(self.get_locations().encode()),
             terms::encode_run(&rules, &list_hashes),
         ];
@@ -134,9 +143,14 @@ impl CompiledPolicy {
 
     /// Decodes the compilation of `sources`. Returns `None` if `root` is not a result of [`Self::encode`].
     pub fn decode<N: EncodedNode>(root: &N, sources: Arc<Sources>) -> Option<Self> {
+        Self::decode_without_sources(root, sources.clone()).inspect(|policy| policy.attach_sources(|| Some(sources)))
+    }
+
+    /// As [`Self::decode`]. `key` stands for the sources: see [`Self::get_key`].
+    pub fn decode_without_sources<N: EncodedNode>(root: &N, key: Arc<Sources>) -> Option<Self> {
         let [declarations, lists, metadata, locations, rules] = root.children() else { return None };
         let declarations = load_decoded(declarations, (), || Declarations::decode(&join_bytes(declarations)))?;
-        let (rule_count, known_members): Metadata = postcard::from_bytes(metadata.get_bytes()).ok()?;
+        let (summary, rule_count, known_members): Metadata = postcard::from_bytes(metadata.get_bytes()).ok()?;
         let groups = lists::decode_lists(lists)?;
         let lists = groups.iter().flat_map(|group| group.iter()).map(|(hash, list)| (*hash, &**list));
         let unslotted_lists = lists.clone().filter(|(_, list)| list.slot().is_none()).collect();
@@ -154,7 +168,7 @@ impl CompiledPolicy {
             declarations,
             (prefix_lists, Arc::new(groups)),
             rules,
-            (sources, Locations::decode(&join_bytes(locations))?),
+            (key, summary, Locations::decode(&join_bytes(locations))?),
         ))
     }
 }

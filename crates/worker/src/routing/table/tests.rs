@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 
+use metaroute_policy::compile;
 use metaroute_protocol::{NetworkReference, Topology};
 
 use super::*;
