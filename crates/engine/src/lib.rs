@@ -62,8 +62,9 @@ pub use model::Model;
 
 pub use progress::Progress;
 pub use shard::{
-    BlockBases, Checkpoint, CheckpointId, InitialState, MissingSessions, OpenGroup, Plane, RepairCosts, RepairStrategy,
-    Shard, ShardAudit, ShardId, ShardPlan, ShardRun, ShardSetup, SweepMessages, UpdateError, Workload,
+    BlockBases, BlockDifference, Checkpoint, CheckpointHeader, CheckpointId, InitialState, MissingSessions, OpenGroup,
+    Plane, RepairCosts, RepairStrategy, Shard, ShardAudit, ShardId, ShardPlan, ShardRun, ShardSetup, SweepMessages,
+    UpdateError, Workload,
 };
 pub use simd::{LANE_COUNT, LaneMask, iterate_lanes};
 pub use simulation::Simulation;

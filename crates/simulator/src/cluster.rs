@@ -49,6 +49,7 @@ impl<L> Delivery<L> {
 struct Process<L> {
     worker: Worker,
     routing: Routing,
+    route_log: RouteLog,
     runner: TaskRunner,
     is_step_scheduled: bool,
     /// `Some` while the process is paused.
@@ -58,6 +59,7 @@ struct Process<L> {
 #[derive(Clone, Default)]
 pub(crate) struct Disk {
     pub(crate) snapshot: Snapshot,
+    pub(crate) route_log: Vec<u8>,
     pub(crate) is_full: bool,
     /// The contents of the lock file.
     pub(crate) boot_id: u64,
@@ -168,10 +170,12 @@ impl<L: ControlModel> Cluster<L> {
             heartbeat_interval: Duration::from_millis(250),
             failure_timeout: FAILURE_TIMEOUT,
         };
-        let (worker, routing) =
-            (Worker::new(self.now, options, snapshot), Routing::new(id.to_shard(), boot_id, caches.clone()));
-        let runner = TaskRunner::new(caches);
-        self.processes.insert(id, Process { worker, routing, runner, is_step_scheduled: false, backlog: None });
+        let mut routing = Routing::new(id.to_shard(), boot_id, caches.clone());
+        routing.restore_routes(id, &self.get_disk(id).route_log, &snapshot);
+        let (worker, runner, route_log) =
+            (Worker::new(self.now, options, snapshot), TaskRunner::new(caches), RouteLog::default());
+        self.processes
+            .insert(id, Process { worker, routing, route_log, runner, is_step_scheduled: false, backlog: None });
         self.send_input(id, Input::Timeout);
     }
 
@@ -297,6 +301,13 @@ impl<L: ControlModel> Cluster<L> {
                 process.is_step_scheduled = true;
             }
             _ => process.is_step_scheduled = process.routing.run_step(self.now),
+        }
+        if let Some(routes) = process.routing.take_new_routes() {
+            let Disk { route_log, is_full, .. } = self.disks.entry(id).or_default();
+            drop(process.route_log.write_routes(routes, |is_new| {
+                route_log.truncate(if is_new { 0 } else { route_log.len() });
+                if *is_full { Err(std::io::ErrorKind::StorageFull.into()) } else { Ok(route_log) }
+            }));
         }
         let status = process.worker.status();
         self.active_versions.extend(status.active.as_ref().map(|table| (id, table.version)));

@@ -1,9 +1,9 @@
 //! The results of earlier runs, which later ones continue from.
 
-use super::ShardId;
 use super::border::Border;
 use super::context::Context;
 use super::stored_block::{StoredBlock, StoredLane};
+use super::{ShardId, ShardSetup};
 use metaroute_network::{ArcId, DestinationId, Network};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
@@ -22,6 +22,11 @@ pub struct MissingSessions(BTreeSet<[ShardId; 2]>);
 impl MissingSessions {
     pub fn merge(&mut self, other: Self) {
         self.0.extend(other.0);
+    }
+
+    /// Returns those that involve none of `shards`.
+    pub fn without_shards(&self, shards: &[ShardId]) -> Self {
+        Self(self.0.iter().copied().filter(|pair| !pair.iter().any(|shard| shards.contains(shard))).collect())
     }
 
     /// Returns, for each peer of `border`, whether it has a session.
@@ -60,6 +65,10 @@ impl Checkpoint {
 
     pub fn missing_sessions(&self) -> &MissingSessions {
         &self.context.missing_sessions
+    }
+
+    pub fn setup(&self) -> &Arc<ShardSetup> {
+        &self.context.setup
     }
 
     /// Adds this to the front of `checkpoints`, and releases the blocks that it replaces.

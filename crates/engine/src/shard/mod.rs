@@ -17,6 +17,7 @@ mod block_order;
 mod border;
 mod border_map;
 mod checkpoint;
+mod checkpoint_codec;
 mod context;
 mod exports;
 mod fib;
@@ -47,6 +48,7 @@ mod tests;
 
 pub use audit::ShardAudit;
 pub use checkpoint::{Checkpoint, CheckpointId, MissingSessions};
+pub use checkpoint_codec::{BlockDifference, CheckpointHeader};
 pub use group::{OpenGroup, SweepMessages};
 pub use message::UpdateError;
 pub use plan::{BlockBases, ShardPlan, Workload};

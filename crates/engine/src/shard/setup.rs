@@ -21,6 +21,8 @@ pub struct ShardSetup {
     pub(super) border: Arc<Border>,
     /// Has the order of all routers. It may belong to an earlier model.
     pub(super) schedule: Arc<Graph>,
+    /// Those of `schedule`, or of the schedule with which stored routes were exported.
+    pub(super) permissive_arcs: Arc<[ArcId]>,
     pub(super) classes: Arc<Classes>,
     pub(super) order: Arc<BlockOrder>,
     /// Successive setups share them.
@@ -54,8 +56,10 @@ impl ShardSetup {
             Some(previous) => previous.border.clone(),
             None => Arc::new(Border::new(network, owners.into(), local)),
         };
-        let schedule =
-            same_border.filter(has_same_registers).map_or_else(|| model.full_graph(), |old| &old.schedule).clone();
+        let (schedule, permissive_arcs) = match same_border.filter(has_same_registers) {
+            Some(old) => (old.schedule.clone(), old.permissive_arcs.clone()),
+            None => (model.full_graph().clone(), model.full_graph().permissive_arcs.clone()),
+        };
         let previous = previous.filter(has_same_registers);
         let find_classes = || {
             let destinations = plane.append_announced(&inventory_destinations, network);
@@ -72,7 +76,7 @@ impl ShardSetup {
             Some(old) => old.order.clone(),
             None => BlockOrder::new(network, owners, &classes).into(),
         };
-        Self { spare_buffers, order, model, plane, inventory_destinations, border, schedule, classes }
+        Self { spare_buffers, order, model, plane, inventory_destinations, border, schedule, permissive_arcs, classes }
     }
 
     /// Returns the setup whose `aggregate` and `advertise` rules, IGP and eliminations follow the links that remain without
@@ -123,7 +127,7 @@ impl ShardSetup {
         let extension = self.model.get_extension(arc);
         self.model.network().is_arc_up(arc)
             && extension != Extensions::CLOSED
-            && (extension == Extensions::ADDITIVE || self.schedule.permissive_arcs.binary_search(&arc).is_ok())
+            && (extension == Extensions::ADDITIVE || self.permissive_arcs.binary_search(&arc).is_ok())
     }
 
     /// Returns the block and the lane of `destination`.

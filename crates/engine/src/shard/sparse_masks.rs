@@ -56,6 +56,24 @@ impl SparseMasks {
         Self { bitmap, ranks, masks: masks.into() }
     }
 
+    /// Visits each index whose mask differs in `other`, which has the same length, with the lanes that differ.
+    pub(super) fn for_each_difference(&self, other: &Self, mut visit: impl FnMut(usize, LaneMask)) {
+        for (word_index, (&own_word, &other_word)) in self.bitmap.iter().zip(&other.bitmap).enumerate() {
+            let get_masks = |of: &'_ Self| {
+                of.ranks[word_index] as usize..of.ranks[word_index] as usize + own_word.count_ones() as usize
+            };
+            if own_word != other_word || self.masks[get_masks(self)] != other.masks[get_masks(other)] {
+                for_each_bit(own_word | other_word, |bit| {
+                    let index = 64 * word_index + bit;
+                    let lanes = self.get_mask(index) ^ other.get_mask(index);
+                    if lanes != 0 {
+                        visit(index, lanes);
+                    }
+                });
+            }
+        }
+    }
+
     #[inline]
     fn get_rank(&self, index: usize) -> usize {
         (self.ranks[index / 64] + (self.bitmap[index / 64] & !(u64::MAX << (index % 64))).count_ones()) as usize
@@ -109,6 +127,15 @@ impl SparseMasksBuilder {
     pub(super) fn add_lanes(&mut self, index: usize, lanes: LaneMask) {
         self.masks[index] |= lanes;
         self.bitmap[index / 64] |= u64::from(lanes != 0) << (index % 64);
+    }
+
+    /// Returns `None` if `index` is out of range.
+    #[inline]
+    pub(super) fn toggle_lanes(&mut self, index: usize, lanes: LaneMask) -> Option<()> {
+        *self.masks.get_mut(index)? ^= lanes;
+        let word = &mut self.bitmap[index / 64];
+        *word = *word & !(1 << (index % 64)) | u64::from(self.masks[index] != 0) << (index % 64);
+        Some(())
     }
 
     /// Returns the masks, and clears them.

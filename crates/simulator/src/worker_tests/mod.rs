@@ -5,6 +5,7 @@ mod leader;
 mod peers;
 mod random_faults;
 mod recovery;
+mod retained_routes;
 mod rollouts;
 
 use self::leader::{Cluster, LEADER, place_routers};

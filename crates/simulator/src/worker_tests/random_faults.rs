@@ -11,7 +11,14 @@ fn inject_fault(cluster: &mut Cluster, case: &mut RandomCase, worker_count: u32)
         (WorkerId(cluster.rng.random_range(1..=worker_count)), cluster.rng.random_range(0..=worker_count));
     match cluster.rng.random_range(0..18) {
         0 => cluster.kill_worker(worker),
-        1 | 2 => cluster.start_worker(worker),
+        1 => cluster.start_worker(worker),
+        2 => {
+            // The routes are not synchronized, so any end of their log may be lost.
+            let length = cluster.get_disk(worker).route_log.len();
+            let length = cluster.rng.random_range(0..=length);
+            cluster.get_disk(worker).route_log.truncate(length);
+            cluster.start_worker(worker);
+        }
         3 => {
             *cluster.get_disk(worker) = Disk::default();
             cluster.start_worker(worker);

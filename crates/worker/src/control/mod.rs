@@ -363,10 +363,14 @@ impl Worker {
         let must_rebuild =
             self.applied_rebuild_id != self.requested_rebuild_id || self.tables.compiled.iter().any(is_recompiled);
         self.applied_rebuild_id = self.requested_rebuild_id;
-        if must_rebuild || (active, prepared) != (self.tables.active.as_ref(), self.tables.prepared.as_ref()) {
+        let (is_recovering, old) = (!self.is_serving && self.assignment.is_some(), &self.tables);
+        if must_rebuild
+            || (active, prepared, is_recovering) != (old.active.as_ref(), old.prepared.as_ref(), old.is_recovering)
+        {
             let (compiled, blobs) =
                 (compiled.clone(), self.replica.blobs.select_blobs(self.replica.stored.list_blobs()));
-            self.tables = TableSet { active: active.cloned(), prepared: prepared.cloned(), compiled, blobs };
+            self.tables =
+                TableSet { active: active.cloned(), prepared: prepared.cloned(), compiled, blobs, is_recovering };
             self.configure_count += 1;
             let create_input = if must_rebuild { RoutingInput::Rebuild } else { RoutingInput::Configure };
             self.outputs.push_back(Output::Routing(create_input(Box::new(self.tables.clone()))));

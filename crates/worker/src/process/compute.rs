@@ -15,7 +15,10 @@ use tokio::sync::mpsc;
 use super::core_share::BusyGuard;
 use super::metrics::METRICS;
 use super::pacing::MessagePacer;
-use crate::{Caches, Input, Pool, Routing, RoutingInput, RoutingOutput, TaskId, TaskRunner, WorkerOptions, WorkerTask};
+use super::route_file::RouteFile;
+use crate::{
+    Caches, Input, Pool, Routing, RoutingInput, RoutingOutput, Snapshot, TaskId, TaskRunner, WorkerOptions, WorkerTask,
+};
 
 /// Workers on one machine together get this many threads for each core in a pool, because their loads are uneven.
 const THREADS_PER_CORE: usize = 2;
@@ -58,19 +61,23 @@ impl Compute {
     pub(super) fn start(
         config: &ClusterConfig,
         options: &WorkerOptions,
+        (snapshot, route_file): (Snapshot, RouteFile),
         caches: Arc<Caches>,
         inputs: mpsc::Sender<Input>,
     ) -> anyhow::Result<Self> {
         let thread_share = compute_thread_share(config)?;
         let thread_count = config.settings.thread_count.map_or(thread_share, |count| thread_share.min(count.get()));
-        let routing = Routing::new(options.id.to_shard(), options.boot_id, caches.clone());
+        let (id, mut routing) = (options.id, Routing::new(options.id.to_shard(), options.boot_id, caches.clone()));
         // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (channel(), inputs.clone());
         // rayon aborts the process if a panic leaves `run_routing`, so a worker never sends heartbeats without routing.
         configure_pool("routing", thread_count)
             .start_handler(|_| set_panic_caught(true))
             .build()?
-            .spawn(move || run_routing(routing, &receiver, &outputs));
+            .spawn(move || {
+                routing.restore_routes(id, &route_file.read_log(), &{ snapshot });
+                run_routing(routing, &route_file, &receiver, &outputs)
+            });
         Ok(Self {
             routing_inputs,
             thread_count,
@@ -181,13 +188,18 @@ fn compute_thread_share(config: &ClusterConfig) -> anyhow::Result<usize> {
 }
 
 /// On Linux, each thread has its own nice value.
-fn lower_thread_priority(increment: i32) {
+pub(super) fn lower_thread_priority(increment: i32) {
     if let Err(error) = rustix::process::nice(increment) {
         tracing::warn!(%error, "cannot lower the priority of a job thread");
     }
 }
 
-fn run_routing(mut routing: Routing, inputs: &Receiver<RoutingInput>, outputs: &mpsc::Sender<Input>) {
+fn run_routing(
+    mut routing: Routing,
+    route_file: &RouteFile,
+    inputs: &Receiver<RoutingInput>,
+    outputs: &mpsc::Sender<Input>,
+) {
     let (start_time, mut pacer) = (Instant::now(), MessagePacer::default());
     loop {
         match inputs.recv_timeout(IDLE_STEP_INTERVAL) {
@@ -202,6 +214,7 @@ fn run_routing(mut routing: Routing, inputs: &Receiver<RoutingInput>, outputs: &
             }
             let (guard, has_progress) = (BusyGuard::new(), routing.run_step(start_time.elapsed()));
             drop(guard);
+            routing.take_new_routes().into_iter().for_each(|routes| route_file.store_routes(routes));
             if !has_progress {
                 break;
             }

@@ -6,6 +6,7 @@ mod core_share;
 mod metrics;
 mod pacing;
 mod reader;
+mod route_file;
 mod storage;
 
 use std::collections::BTreeMap;
@@ -57,9 +58,10 @@ async fn run_until_terminated(
     let (inputs, mut input_queue) = mpsc::channel(INPUT_QUEUE_LENGTH);
     let (reads, read_queue) = mpsc::channel(1);
     let caches = Arc::new(Caches::default());
+    let stored = (snapshot.clone(), route_file::RouteFile::start(directory.path())?);
     let mut process = Process {
         connections: Connections::start(&config, id, inputs.clone()).await?,
-        compute: Compute::start(&config, &options, caches.clone(), inputs.clone())?,
+        compute: Compute::start(&config, &options, stored, caches.clone(), inputs.clone())?,
         snapshot: watch::Sender::new(snapshot.clone()),
         tokens: watch::Sender::new(snapshot.state.tokens.and_then(|id| snapshot.blobs.get(id))),
         worker: Worker::new(read_boot_time(), options, snapshot),

@@ -107,6 +107,8 @@ pub(super) struct ViewConvergence {
     planned: Option<(ShardPlan, Base)>,
     votes: Vec<Starts>,
     decision: Option<Starts>,
+    /// Of the local plane, from the decision on.
+    pub(super) missing_sessions: MissingSessions,
     peer_bases: BTreeMap<ShardId, BlockBases>,
     agreement: StrategyAgreement,
     groups: Groups,
@@ -242,6 +244,7 @@ impl ViewConvergence {
             Stage::Starting(mut decisions) => {
                 let Some(setup) = inputs.setup else { return Ok(Progress::Finished(None, Totals::default())) };
                 let decision = decisions.remove(&setup.plane()).expect("the decision includes the local vote");
+                self.missing_sessions = decision.missing_sessions.clone();
                 self.groups.hosts = HostGraph::new(inputs.placement, &decision.missing_sessions, sessions.local);
                 let (plan, scope) = self.plan_run(decision, (setup, inputs), (view, sessions));
                 self.agreement.add_costs(plan.estimate_costs());

@@ -75,6 +75,8 @@ pub(super) struct Join {
     pub(super) depth: u32,
     /// `None` if the sender has no routers.
     pub(super) encoding: Option<Encoding>,
+    /// The last complete routes that the sender has.
+    pub(super) routes_id: Option<CheckpointId>,
 }
 
 /// How a table encodes its updates. Tables of one configuration and plane differ in `hash` only after a fault.

@@ -10,6 +10,7 @@ mod host_graph;
 mod message;
 mod peer_sessions;
 mod reads;
+mod route_log;
 mod strategy;
 mod table;
 mod view;
@@ -20,12 +21,15 @@ use std::time::Duration;
 
 pub use message::TableMessage;
 pub use peer_sessions::PeerState;
+pub use route_log::{RouteLog, StableRoutes};
 
+use self::route_log::{RoutesKey, read_routes};
 use self::{message::Body, peer_sessions::PeerSessions, reads::Reads, table::VersionTable};
-use crate::Caches;
+use crate::{Caches, Snapshot};
+use metaroute_engine::{Checkpoint, CheckpointId};
 use metaroute_policy::catch_panic;
 use metaroute_protocol::{
-    BlobStore, CompiledReference, Configuration, LocalReport, ReadError, ReadRequest, ShardId, TableStatus,
+    BlobStore, CompiledReference, Configuration, LocalReport, ReadError, ReadRequest, ShardId, TableStatus, WorkerId,
 };
 
 /// The stored configurations to run, with their blobs.
@@ -36,6 +40,8 @@ pub struct TableSet {
     /// The sources of a configuration without one are compiled here.
     pub compiled: Vec<CompiledReference>,
     pub blobs: BlobStore,
+    /// Whether the worker hosts a shard, but is recovering. It then has no tables, and keeps its last routes for the next one.
+    pub is_recovering: bool,
 }
 
 /// What [`Worker`](crate::Worker) tells [`Routing`].
@@ -80,6 +86,10 @@ pub struct Routing {
     pending_tables: Option<Box<TableSet>>,
     active: Option<VersionTable>,
     prepared: Option<VersionTable>,
+    /// While there is no active table: the routes from before a pause or a restart.
+    retained_routes: Option<Checkpoint>,
+    /// Of the last result of [`Self::take_new_routes`].
+    taken_routes_id: Option<CheckpointId>,
     error: Option<String>,
     reads: Reads,
     is_rebuild_pending: bool,
@@ -96,12 +106,38 @@ impl Routing {
             pending_tables: None,
             active: None,
             prepared: None,
+            retained_routes: None,
+            taken_routes_id: None,
             error: None,
             reads: Reads::default(),
             is_rebuild_pending: false,
             change_count: 0,
             status: RoutingStatus::default(),
         }
+    }
+
+    /// Lets the first table continue from the routes in `log`, if they are those of worker `id` for its stored manifest.
+    pub fn restore_routes(&mut self, id: WorkerId, log: &[u8], Snapshot { state, blobs }: &Snapshot) {
+        let assignment = state.roster.as_ref().and_then(|roster| roster.find_assignment(id));
+        let Some((active, shard)) = state.get_active().zip(assignment.map(|assignment| assignment.shard)) else {
+            return;
+        };
+        let build_setup = || {
+            let table =
+                VersionTable::build((None, None), active.clone(), (&state.compiled, blobs), &self.caches, shard);
+            Arc::into_inner(table.ok()?.setup?)
+        };
+        let key = RoutesKey::new(shard, active, &state.compiled);
+        self.retained_routes = catch_panic(|| read_routes(log, &key, build_setup)).ok().flatten();
+        tracing::info!(is_usable = self.retained_routes.is_some(), "read the stored routes");
+    }
+
+    /// Returns the routes of each stable state of the active table once, for a [`RouteLog`].
+    pub fn take_new_routes(&mut self) -> Option<StableRoutes> {
+        let table = self.active.as_ref()?;
+        let checkpoint = table.get_previous_state()?.checkpoint()?;
+        (self.taken_routes_id.replace(checkpoint.id()) != Some(checkpoint.id()))
+            .then(|| StableRoutes { key: table.create_routes_key(self.sessions.local), checkpoint: checkpoint.clone() })
     }
 
     /// Buffers one input, without computing.
@@ -157,7 +193,7 @@ impl Routing {
         if active.as_mut().is_some_and(|table| table.run_step(now, None, sessions)) {
             return true;
         }
-        let base = active.as_ref().and_then(VersionTable::get_current_state).map(Arc::as_ref);
+        let base = active.as_ref().filter(|table| table.get_current_state().is_some());
         let Some(table) = prepared.as_mut().filter(|_| base.is_some() == active.is_some()) else { return false };
         let version = table.version();
         // Every worker prepares a version before its verdict is known, so a panic here would stop the whole network.
@@ -175,13 +211,17 @@ impl Routing {
     }
 
     /// Tables are matched by version, so an activation only moves the prepared table.
-    fn configure_tables(&mut self, TableSet { active, prepared, compiled, blobs }: TableSet) {
+    fn configure_tables(&mut self, TableSet { active, prepared, compiled, blobs, is_recovering }: TableSet) {
         let keeps_routes = !std::mem::take(&mut self.is_rebuild_pending);
         if !keeps_routes {
             self.caches.discard_executor();
         }
         let old_active = self.active.as_ref().filter(|_| keeps_routes);
         let (stable, setup) = old_active.map(|table| (table.stable.clone(), table.setup.clone())).unwrap_or_default();
+        let retained = self.retained_routes.take().filter(|_| keeps_routes);
+        let setup = setup.or_else(|| Some(retained.as_ref()?.setup().clone()));
+        let retained = old_active.and_then(VersionTable::find_last_routes).cloned().or(retained);
+        let checkpoint_before_outage = old_active.and_then(|table| table.checkpoint_before_outage.clone());
         let mut tables = BTreeMap::new();
         for table in self.active.take().into_iter().chain(self.prepared.take()) {
             if keeps_routes
@@ -205,8 +245,13 @@ impl Routing {
             };
             result.inspect_err(|error| self.report_table_error(version, error)).ok()
         });
-        if let Some(table) = self.active.as_mut().filter(|table| table.stable.is_none()) {
-            table.stable = stable;
+        match &mut self.active {
+            Some(table) if table.stable.is_none() => {
+                table.retained_routes = retained.filter(|_| stable.is_none());
+                (table.stable, table.checkpoint_before_outage) = (stable, checkpoint_before_outage);
+            }
+            Some(_) => {}
+            None => self.retained_routes = retained.filter(|_| is_recovering),
         }
     }
 

@@ -13,6 +13,7 @@ use metaroute_protocol::{
 use super::convergence::{Inputs, Progress, StableState, ViewConvergence, is_subset};
 use super::message::{Encoding, Header};
 use super::peer_sessions::PeerSessions;
+use super::route_log::RoutesKey;
 use super::view::{TableIdentity, View};
 use crate::caches::{Caches, load_policy};
 use crate::{PeerState, TableMessage};
@@ -35,7 +36,9 @@ pub(super) struct VersionTable {
     /// The last stable state, which may be of an earlier view, epoch or version.
     pub(super) stable: Option<Arc<StableState>>,
     /// While sessions are missing, the routes from before their loss. They are stable again when all of those return.
-    checkpoint_before_outage: Option<Checkpoint>,
+    pub(super) checkpoint_before_outage: Option<Checkpoint>,
+    /// Until the first stable state, the routes from before a pause or a restart of this worker. No read uses them.
+    pub(super) retained_routes: Option<Checkpoint>,
     /// What the abandoned runs since the last stable state have closed, the newest first.
     checkpoints: Vec<Checkpoint>,
     /// Set if the next stable state must not continue from an earlier one.
@@ -96,6 +99,7 @@ impl VersionTable {
             network,
             stable,
             checkpoint_before_outage,
+            retained_routes: None,
             checkpoints,
             configuration,
             identity,
@@ -127,6 +131,15 @@ impl VersionTable {
         self.stable.as_ref().filter(|state| state.configuration_hash == self.identity.configuration_hash)
     }
 
+    pub(super) fn find_last_routes(&self) -> Option<&Checkpoint> {
+        let routes = self.stable.as_ref().and_then(|state| state.checkpoint()).or(self.retained_routes.as_ref());
+        routes.filter(|_| !self.starts_empty)
+    }
+
+    pub(super) fn create_routes_key(&self, local: ShardId) -> RoutesKey {
+        RoutesKey::new(local, &self.configuration, &self.policy_blobs.0)
+    }
+
     /// Only the loss of a session in the local plane ends a run.
     pub(super) fn handle_peer_change(&mut self, peer: ShardId) {
         match self.view.as_ref().filter(|_| self.convergence.is_running()) {
@@ -138,15 +151,26 @@ impl VersionTable {
 
     /// A peer that returns during a run waits for its end, so one that keeps failing cannot prevent that end. Only the first
     /// run since a stable state yields to a peer that is ready, since a return costs less than the rest of a loss and a return.
+    /// Any run yields to peers that have kept the routes from before their loss, since their return costs nothing.
     fn admit_peers(&mut self, sessions: &PeerSessions) {
         let Some(view) = &self.view else { return };
-        let is_ready = |&peer: &ShardId| {
-            let join = sessions.get_join(peer, self.identity.version);
-            join.is_some_and(|(_, join)| join.configuration_hash == self.identity.configuration_hash)
+        let find_join = |peer: ShardId| {
+            let (_, join) = sessions.get_join(peer, self.identity.version)?;
+            (join.configuration_hash == self.identity.configuration_hash).then_some(join)
+        };
+        let is_return_free = |own: &Checkpoint| {
+            let has_same_routes =
+                |&peer: &ShardId| find_join(peer).is_some_and(|join| join.routes_id == Some(own.id()));
+            let returned = Vec::from_iter(view.missing_plane_peers.iter().copied().filter(has_same_routes));
+            !returned.is_empty()
+                && self.convergence.missing_sessions.without_shards(&returned) == *own.missing_sessions()
         };
         let has_returned = |&peer: &ShardId| sessions.get_state(peer) != PeerState::Down;
         let must_leave = match self.convergence.is_running() {
-            true => self.convergence.can_yield() && view.missing_plane_peers.iter().any(is_ready),
+            true => {
+                (self.convergence.can_yield() && view.missing_plane_peers.iter().any(|&peer| find_join(peer).is_some()))
+                    || self.find_last_routes().into_iter().chain(&self.checkpoint_before_outage).any(is_return_free)
+            }
             false => self.is_view_outdated || view.missing_peers.iter().any(has_returned),
         };
         if must_leave {
@@ -168,13 +192,8 @@ impl VersionTable {
         }
     }
 
-    /// Takes one step toward convergence, and returns false if none is possible. The table may continue from `fallback`.
-    pub(super) fn run_step(
-        &mut self,
-        now: Duration,
-        fallback: Option<&StableState>,
-        sessions: &mut PeerSessions,
-    ) -> bool {
+    /// Takes one step toward convergence, and returns false if none is possible. The table may continue from those of `base`.
+    pub(super) fn run_step(&mut self, now: Duration, base: Option<&Self>, sessions: &mut PeerSessions) -> bool {
         self.admit_peers(sessions);
         let is_checked =
             self.checked_revision.replace(sessions.revision) == Some(sessions.revision) && self.view.is_some();
@@ -182,7 +201,7 @@ impl VersionTable {
             && let Some(view) =
                 View::select_next(&self.identity, (self.view.as_ref(), self.convergence.is_running()), sessions)
         {
-            view.send_joins(&self.identity, sessions);
+            view.send_joins(&self.identity, self.find_last_routes().map(Checkpoint::id), sessions);
             self.leave_view();
             self.view = Some(view);
             self.convergence_start_time.get_or_insert(now);
@@ -193,14 +212,17 @@ impl VersionTable {
             return self.recompile_setup(sessions.local);
         }
         let (states, &TableIdentity { version, epoch, configuration_hash, .. }) =
-            (self.stable.as_deref().into_iter().chain(fallback), &self.identity);
+            (self.stable.as_deref().into_iter().chain(base.and_then(|base| base.stable.as_deref())), &self.identity);
         let previous = states.clone().next();
         let inputs = Inputs {
             setup: self.setup.as_ref(),
             placement: &self.placement,
             partial_checkpoints: &self.checkpoints,
-            complete_checkpoints: states.filter(|_| !self.starts_empty).filter_map(StableState::checkpoint).collect(),
-            checkpoint_before_outage: self.checkpoint_before_outage.as_ref(),
+            complete_checkpoints: (states.filter_map(StableState::checkpoint).chain(&self.retained_routes))
+                .filter(|_| !self.starts_empty)
+                .collect(),
+            checkpoint_before_outage: (self.checkpoint_before_outage.as_ref())
+                .or(base.and_then(|base| base.checkpoint_before_outage.as_ref()).filter(|_| !self.starts_empty)),
             previous: previous.and_then(|state| state.shard.as_ref()),
         };
         match self.convergence.run_step((view, sessions), &inputs) {
@@ -229,6 +251,7 @@ impl VersionTable {
                     convergence_time,
                 }));
                 (self.checkpoints, self.starts_empty, self.checked_revision) = (Vec::new(), false, None);
+                self.retained_routes = None;
             }
             Err(error) => {
                 tracing::error!(%error, version, "refused an update: recomputing the table");

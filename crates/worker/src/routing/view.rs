@@ -7,6 +7,7 @@
 use super::message::{Body, Encoding, Header, Join};
 use super::peer_sessions::PeerSessions;
 use crate::PeerState;
+use metaroute_engine::CheckpointId;
 use metaroute_protocol::{BlobId, ShardId, ViewId};
 
 /// The constants of a table that views depend on.
@@ -77,13 +78,19 @@ impl View {
         Some(Self { header, parent, depth, children: None, peers, missing_peers, plane_peers, missing_plane_peers })
     }
 
-    pub(super) fn send_joins(&self, table: &TableIdentity, sessions: &mut PeerSessions) {
+    pub(super) fn send_joins(
+        &self,
+        table: &TableIdentity,
+        routes_id: Option<CheckpointId>,
+        sessions: &mut PeerSessions,
+    ) {
         for &peer in &self.peers {
             let join = Join {
                 configuration_hash: table.configuration_hash,
                 parent: self.parent,
                 depth: self.depth,
                 encoding: table.encoding,
+                routes_id,
             };
             sessions.send_message(peer, self.header, Body::Join(join));
         }
