@@ -94,6 +94,7 @@ as it was then; [the manual](../README.md#documentation) describes it now. [bugs
 - [Events as a snapshot and batches](event-snapshots.md)
 - [Model-checking the production leader](rollout-model-check.md)
 - [Large commands in the log](large-commands.md)
+- [The first version, and workers without sources](first-version.md)
 - [A controller's memory](controller-memory.md)
 - [Finding the leader, and leaving a paused one](client-failover.md)
 
@@ -108,6 +109,7 @@ as it was then; [the manual](../README.md#documentation) describes it now. [bugs
 - [Supplying the cores of the running network](supplying-the-cores.md)
 - [Recovery as a repair](shard-repair.md)
 - [Small repairs in a plane](small-repairs.md)
+- [A returning worker keeps its routes](retained-routes.md)
 - [Automatic replacement of workers](automatic-replacement.md)
 
 ## Storage and restores

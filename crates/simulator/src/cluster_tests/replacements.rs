@@ -201,14 +201,19 @@ fn slow_hosts_are_replaced_one_at_a_time_by_warm_standbys_and_never_in_a_cycle()
     assert!(cluster.get_status(WorkerId(6)).active.is_some() && cluster.get_status(WorkerId(7)).active.is_none());
     cluster.assert_converged();
     cluster.run_seconds(50);
-    assert_eq!(list_hosts(&cluster), [1, 6, 3, 4, 5]);
+    // The one whose status arrives first goes first.
+    let expected = match list_hosts(&cluster)[..] {
+        [1, 6, 3, 4, 5] => [1, 6, 7, 4, 5],
+        [1, 2, 6, 4, 5] => [1, 7, 6, 4, 5],
+        ref hosts => panic!("the hosts are {hosts:?}"),
+    };
     cluster.run_seconds(30);
-    assert_eq!(list_hosts(&cluster), [1, 6, 7, 4, 5]);
+    assert_eq!(list_hosts(&cluster), expected);
 
     // The fault follows a shard. Only replaced workers stand by.
     cluster.core_percents = [(WorkerId(6), 15)].into();
     cluster.run_seconds(300);
-    assert_eq!(list_hosts(&cluster), [1, 6, 7, 4, 5]);
+    assert_eq!(list_hosts(&cluster), expected);
     assert_eq!(get_fleet_status(&mut cluster).faulty_workers[0].fault, WorkerFault::Slow);
     cluster.assert_converged();
 }

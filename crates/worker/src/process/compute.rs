@@ -71,13 +71,10 @@ impl Compute {
         // The limit on open groups bounds this queue.
         let ((routing_inputs, receiver), outputs) = (channel(), inputs.clone());
         // rayon aborts the process if a panic leaves `run_routing`, so a worker never sends heartbeats without routing.
-        configure_pool("routing", thread_count)
-            .start_handler(|_| set_panic_caught(true))
-            .build()?
-            .spawn(move || {
-                routing.restore_routes(id, &route_file.read_log(), &{ snapshot });
-                run_routing(routing, &route_file, &receiver, &outputs)
-            });
+        configure_pool("routing", thread_count).start_handler(|_| set_panic_caught(true)).build()?.spawn(move || {
+            routing.restore_routes(id, &route_file.read_log(), &{ snapshot });
+            run_routing(routing, &route_file, &receiver, &outputs)
+        });
         Ok(Self {
             routing_inputs,
             thread_count,

@@ -1,0 +1,37 @@
+# A returning worker keeps its routes
+
+## Problem
+
+A worker that restarted every 20 s made a rollout of one rule take 9 to 25 s instead of 0.4 to 0.8. The rollout waited for the worker's return, which cost 90% of a convergence from empty
+tables: its peers went back to their routes from before the loss, but advertised all of them again. A worker that was only paused dropped its routes too.
+The limit of a return is the time to build one model, since no route has changed.
+
+## Options
+
+| option | |
+|---|---|
+| Commit without the returning host | The others must first converge without it, which costs as much as the return. |
+| Commit without a prepared table during a recovery | It meets P4, but `deployed` would no longer mean that the version has converged and passed its audit. |
+| Admit a worker only once its table is built | After a restart of all nodes, the first ones would converge without the others. |
+| **Keep the routes** | Checkpoints already have an id that is equal on all shards of a run, and peers with equal ids exchange nothing. |
+
+A paused worker keeps its last checkpoint in memory. For a restart, a thread appends each stable state to a file, as the lanes that differ from the previous one.
+Whole blocks would be simpler, but a customer's prepend changes one route in every block. The file is not synchronized, so it delays no write of the database.
+
+Two things had to follow:
+
+- The checkpoint from before an outage now passes from version to version, so a return after rollouts costs only their changes.
+- A run that handles the loss yields to a peer that returns with the right id, at any time. The rule that protects a run from a worker that keeps crashing still holds for any other.
+
+Stored routes are no pure function of the configuration. Which arcs are unfiltered is learned from the first model of a process, and decides what has been exported. The file therefore has that list.
+
+Restored blocks are audited like any that a run has closed: their digests and the peers' paths at once, and their weights in turn.
+
+## Measurements
+
+On 136 one-core machines at the largest size, in seconds, one run each. The earlier figures are from [other machines](planes.md#where-the-time-goes).
+
+| | before | now | of which |
+|---|--:|--:|---|
+| a killed host starts again, until a complete `audit` | 11.2 | **5.1** | its model and routes 2.7, the convergence 0.2 (was 5.0), the audit's job 2.1 |
+| all nodes restart, until a complete `audit` | 24.0 | **11.1** | models: half 2.8, 90% 4.1, last 6.4; the convergence 0.3 (was 7); the audit's job 4.3 |
