@@ -381,6 +381,12 @@ impl Worker {
         if self.jobs.mark_long_jobs(self.now) {
             self.send_held_jobs();
         }
+        // A job would build the same model beside routing, and all workers wait for the slowest table.
+        let has_table = self.status.active.is_some() || self.status.prepared.is_some() || self.status.error.is_some();
+        let has_configuration = self.replica.desired.list_configurations().next().is_some();
+        if self.is_serving && self.assignment.is_some() && has_configuration && !has_table {
+            return;
+        }
         let is_converging = self.assignment.is_some()
             && self.tables.active.is_some()
             && self.status.active.as_ref().is_none_or(|table| table.convergence.is_none());
