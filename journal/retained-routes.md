@@ -18,10 +18,13 @@ The limit of a return is the time to build one model, since no route has changed
 A paused worker keeps its last checkpoint in memory. For a restart, a thread appends each stable state to a file, as the lanes that differ from the previous one.
 Whole blocks would be simpler, but a customer's prepend changes one route in every block. The file is not synchronized, so it delays no write of the database.
 
-Two things had to follow:
+Four things had to follow:
 
 - The checkpoint from before an outage now passes from version to version, so a return after rollouts costs only their changes.
 - A run that handles the loss yields to a peer that returns with the right id, at any time. The rule that protects a run from a worker that keeps crashing still holds for any other.
+- The leader deferred the return of a host once a prepare had taken 5 s. The first run, on a machine with a load of 150, met that: the others then converged without the host, and a rollout
+  took 62 s. Only a second restart during one prepare is deferred now.
+- The deferred host had converged alone and stored that. The routes of an outage no longer replace those from before it, unless the configuration has changed.
 
 Stored routes are no pure function of the configuration. Which arcs are unfiltered is learned from the first model of a process, and decides what has been exported. The file therefore has that list.
 

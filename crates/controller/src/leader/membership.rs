@@ -43,12 +43,14 @@ impl Leader {
         changes.collect()
     }
 
-    /// Each return of a host restarts the convergence that a rollout waits for, so a series of restarts would starve it. Once
-    /// a rollout is late, a host that has just restarted waits for its end, if the other hosts can complete it.
+    /// A return costs little if the host has kept its routes, but it restarts the prepare, so a series of restarts would starve a
+    /// rollout. Once that is late, a host that has restarted twice during it waits for its end, if the other hosts can complete it.
     fn must_defer_return(&self, id: WorkerId) -> bool {
         let start_time = self.rollouts.get_batch_start_time(&self.state);
         let earliest_restart = self.now.saturating_sub(self.options.config.settings.replacement_timeout());
-        if start_time.is_none_or(|time| self.now < time + self.registry.silence_timeout)
+        let is_starved =
+            |time| self.now >= time + self.registry.silence_timeout && self.registry.count_restarts(id, time) > 1;
+        if !start_time.is_some_and(is_starved)
             || self.registry.count_restarts(id, earliest_restart) == 0
             || self.intent.is_none()
         {

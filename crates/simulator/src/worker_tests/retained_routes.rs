@@ -39,6 +39,16 @@ fn the_return_of_a_paused_or_restarted_worker_sends_no_advertisement() {
 }
 
 #[test]
+fn a_worker_that_has_converged_alone_restarts_with_the_routes_from_before() {
+    let mut cluster = start_cluster();
+    cluster.partition_nodes(&[WORKER.0], &[1, 3, 4]);
+    cluster.run_seconds(10);
+    cluster.kill_worker(WORKER);
+    cluster.cuts.clear();
+    assert_eq!(count_update_bytes(&mut cluster, |cluster| cluster.start_worker(WORKER)), 0);
+}
+
+#[test]
 fn a_restart_of_all_workers_sends_no_advertisement() {
     let restart_all = |cluster: &mut Cluster| (1..=4).map(WorkerId).for_each(|worker| cluster.start_worker(worker));
     assert_eq!(count_update_bytes(&mut start_cluster(), restart_all), 0);

@@ -75,7 +75,7 @@ pub(super) struct Join {
     pub(super) depth: u32,
     /// `None` if the sender has no routers.
     pub(super) encoding: Option<Encoding>,
-    /// The last complete routes that the sender has.
+    /// The routes that the sender had before an outage, or else its last complete ones.
     pub(super) routes_id: Option<CheckpointId>,
 }
 

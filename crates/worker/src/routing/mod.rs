@@ -88,8 +88,9 @@ pub struct Routing {
     prepared: Option<VersionTable>,
     /// While there is no active table: the routes from before a pause or a restart.
     retained_routes: Option<Checkpoint>,
-    /// Of the last result of [`Self::take_new_routes`].
-    taken_routes_id: Option<CheckpointId>,
+    /// Of the routes that [`Self::take_new_routes`] has last seen, and of those that are stored.
+    seen_routes_id: Option<CheckpointId>,
+    stored_routes_key: Option<RoutesKey>,
     error: Option<String>,
     reads: Reads,
     is_rebuild_pending: bool,
@@ -107,7 +108,8 @@ impl Routing {
             active: None,
             prepared: None,
             retained_routes: None,
-            taken_routes_id: None,
+            seen_routes_id: None,
+            stored_routes_key: None,
             error: None,
             reads: Reads::default(),
             is_rebuild_pending: false,
@@ -129,15 +131,20 @@ impl Routing {
         };
         let key = RoutesKey::new(shard, active, &state.compiled);
         self.retained_routes = catch_panic(|| read_routes(log, &key, build_setup)).ok().flatten();
+        self.stored_routes_key = self.retained_routes.as_ref().and(Some(key));
         tracing::info!(is_usable = self.retained_routes.is_some(), "read the stored routes");
     }
 
-    /// Returns the routes of each stable state of the active table once, for a [`RouteLog`].
+    /// Returns the routes of each stable state of the active table once, for a [`RouteLog`]. Those of an outage do not replace
+    /// the ones from before it, which the peers will go back to.
     pub fn take_new_routes(&mut self) -> Option<StableRoutes> {
         let table = self.active.as_ref()?;
         let checkpoint = table.get_previous_state()?.checkpoint()?;
-        (self.taken_routes_id.replace(checkpoint.id()) != Some(checkpoint.id()))
-            .then(|| StableRoutes { key: table.create_routes_key(self.sessions.local), checkpoint: checkpoint.clone() })
+        (self.seen_routes_id.replace(checkpoint.id()) != Some(checkpoint.id())).then_some(())?;
+        let key = table.create_routes_key(self.sessions.local);
+        let is_new_key = self.stored_routes_key.replace(key.clone()).as_ref() != Some(&key);
+        (is_new_key || table.checkpoint_before_outage.is_none())
+            .then(|| StableRoutes { key, checkpoint: checkpoint.clone() })
     }
 
     /// Buffers one input, without computing.

@@ -201,7 +201,8 @@ impl VersionTable {
             && let Some(view) =
                 View::select_next(&self.identity, (self.view.as_ref(), self.convergence.is_running()), sessions)
         {
-            view.send_joins(&self.identity, self.find_last_routes().map(Checkpoint::id), sessions);
+            let routes = self.checkpoint_before_outage.as_ref().or(self.find_last_routes());
+            view.send_joins(&self.identity, routes.map(Checkpoint::id), sessions);
             self.leave_view();
             self.view = Some(view);
             self.convergence_start_time.get_or_insert(now);
