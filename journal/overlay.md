@@ -63,6 +63,22 @@ would be simpler, but is wrong if `receive` sets the MED by link, or if a neighb
 Add-path with reflectors does not reduce like this. After the loss of a client's reflectors, the client must keep its own exit while
 the others' routes pass through it, and with two levels, who hears whom is not even transitive. So it is refused.
 
+## Composition
+
+Five features were refused beside an overlay, although a carrier needs them in one policy.
+
+| feature | what it took |
+|---|---|
+| `discard`, `aggregate` | A packet table copies the discards, and the rules read the table of routes. Nothing else: they were already derived attributes. |
+| `advertise` | A full mesh runs on physical links, where a prohibition would stop transit, not one session. So it covers only external sessions. |
+| `multipath` | Ties end at the IGP distance, before the exit's name. On physical links that already is the union of the shortest paths to all tied exits. Over sessions, the packet table takes that union. |
+| `hierarchy` | See below. |
+
+With external routers, the invariant of the bands holds until a route is sent, and the same prover checks `receive`. Under an overlay that
+was my first plan too. But it would reject graceful shutdown and backup communities, which every carrier honors, and no counterexample
+could run: one AS with fixed neighbors always settles. So there the level is constant, the class is an unranked flag, and leaving a band is a
+warning. If no `receive` can leave one, `send` tests the preference instead of the flag, which FRR can express.
+
 ## Checks
 
 `testing/overlay.rs` has BGP's decision process with Floyd and Warshall's distances, and shares nothing with the lowering. The engine

@@ -13,6 +13,7 @@ REGION_COUNT = 40
 REGION_SIZE = 150
 CUSTOMER_COUNT = 1400
 PEER_COUNT = 60
+BLACKHOLE_COUNT = 200
 
 
 def main(table: Path, directory: Path) -> None:
@@ -59,6 +60,9 @@ def main(table: Path, directory: Path) -> None:
                 for asn in providers + nearer
             ]
         rows += [f"{prefix},{cells}" for cells in announcements[origin]]
+    rows += [f"198.18.0.0/16,{names[0]},,," for names in regions[:2]]
+    for index, asn in enumerate(customers[:BLACKHOLE_COUNT]):
+        rows += [f"198.18.{index}.0/24,as{asn},{asn},,", f"198.18.{index}.9/32,as{asn},{asn},65535:666,"]
     directory.mkdir(parents=True, exist_ok=True)
     for name, lines in [("routers", routers), ("links", links), ("sessions", sessions), ("destinations", rows)]:
         (directory / f"{name}.csv").write_text("\n".join(lines) + "\n")

@@ -268,7 +268,10 @@ impl Routes<'_> {
                 candidate.outcome =
                     if arc == selected { CandidateOutcome::Selected } else { CandidateOutcome::Multipath };
                 (candidate.component, candidate.source) = (None, None);
-                candidate.reason = format!("{role}; carries {percent:.1}% of the packets");
+                candidate.reason = match self.model.network().is_session(arc) {
+                    true => format!("{role}; its exit gets a share of the packets"),
+                    false => format!("{role}; carries {percent:.1}% of the packets"),
+                };
             } else if self.table.is_tie(arc) {
                 candidate.reason +=
                     &format!("; `multipath` already uses its `max` of {} links", multipath.max_link_count);

@@ -4,8 +4,9 @@
 //! No prefix depends on itself, so the rounds end in the one stable state, from whatever values they start.
 
 use crate::block::{Block, RouteTester};
+use crate::graph::Graph;
 use crate::simd::LaneMask;
-use crate::{ClassId, LANE_COUNT, Model, Progress, Simulation, Table};
+use crate::{ClassId, Classes, LANE_COUNT, Model, Progress, Simulation, Table};
 use foldhash::HashMap;
 use ipnet::IpNet;
 use itertools::{Either, Itertools};
@@ -164,7 +165,12 @@ impl Model {
         loop {
             let witnesses = dependencies.rules.iter().zip(&counts).flat_map(|(rule, &count)| &rule.candidates[..count]);
             let witnesses = witnesses.copied().sorted_unstable().dedup().collect_vec();
-            let simulation = match &previous {
+            let simulation = match previous.filter(|previous| previous.classes().destination_count() > 0) {
+                // This runs no protocol, not even to learn a schedule, so the policy may be a rejected one.
+                _ if witnesses.is_empty() => {
+                    let (graph, classes) = (Graph::new_unscheduled(&model), Classes::new(&model, &[]));
+                    Simulation::from_results(model.clone(), graph.into(), classes.into(), Vec::new())
+                }
                 Some(previous) => previous.apply_model(model.clone(), &witnesses, &Progress::default()),
                 None => Simulation::converge(model.clone(), &witnesses, &Progress::default()),
             };

@@ -1,7 +1,7 @@
 //! Routes that another protocol has converged.
 
 use crate::graph::Graph;
-use crate::recheck::evaluate_ties;
+use crate::recheck::{evaluate_discards, evaluate_ties};
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
 use crate::{Classes, Findings, Model, Selection, Simulation, Table};
 use itertools::Itertools;
@@ -28,6 +28,7 @@ impl Simulation {
             });
             let mut table = empty.apply_patch(slots.map(|(router, slot)| (router.0, slot)).collect(), Vec::new());
             table.ties = evaluate_ties(&model, destinations[0], &table);
+            table.discards = evaluate_discards(&model, destinations[0], &table);
             (Arc::new(table), 0)
         };
         let results = classes.iter().map(build_table).collect();

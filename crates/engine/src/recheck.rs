@@ -26,6 +26,23 @@ pub(crate) fn evaluate_ties(model: &Model, destination: DestinationId, table: &T
     Ties::from_bits(bits.filter(|&bit| recheck.is_tie(bundles.get_arc(bit))))
 }
 
+/// As [`evaluate_ties`], for the routers that discard.
+pub(crate) fn evaluate_discards(model: &Model, destination: DestinationId, table: &Table) -> Ties {
+    let (mut recheck, program) =
+        (Recheck { model, destination, table, weights: Default::default() }, &model.policy().program);
+    let prefix = model.network().get_prefix(destination);
+    let is_discarding = |&router: &RouterId| {
+        recheck.replay_path(router);
+        let context = OriginContext::for_router(program, model.bindings(), router, prefix);
+        let is_originated = table.get_selection(router) == Selection::Originated;
+        recheck.weights[&router]
+            .as_ref()
+            .is_some_and(|weight| program.find_discard((prefix, weight, is_originated), &context).is_some())
+    };
+    let routers = model.network().list_routers().take_while(|_| model.may_discard());
+    Ties::from_bits(routers.filter(is_discarding).map(|router| router.0))
+}
+
 struct Recheck<'a> {
     model: &'a Model,
     destination: DestinationId,

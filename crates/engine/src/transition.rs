@@ -68,8 +68,10 @@ impl Simulation {
         let mut results = results.unwrap_or_else(|| vec![None; classes.len()]);
         if let Some(difference) = &difference {
             let budgets = BUDGET_DIVISORS.map(|divisor| Some(MIN_BUDGET.max(arc_count as u64 / divisor)));
+            // Under an overlay, one event in the IGP can move the exits of most routers.
+            let has_budget = is_rollout || model.bindings().overlay().is_some();
             let tables = representatives.iter().map(|&destination| find_old_table(destination));
-            repair_classes(&run, difference, tables, if is_rollout { &budgets } else { &[None] }, &mut results);
+            repair_classes(&run, difference, tables, if has_budget { &budgets } else { &[None] }, &mut results);
         }
         let remaining = results.iter().positions(Option::is_none).map(ClassId::from_index).collect_vec();
         let mut computed = run.compute_tables(&remaining).into_iter();

@@ -38,7 +38,12 @@ impl Decision {
             unreachable!("`find_overlay` has matched the node")
         };
         let (mut attributes, mut remaining, mut is_missing_med_worst) = (Vec::new(), RANKED_ATTRIBUTES.iter(), false);
-        for id in node.children[0].components.clone() {
+        if let Some(rule) = policy.program.route_tests.iter().flatten().next() {
+            return refuse(rule.span, "this rule");
+        } else if let Some((_, multipath)) = policy.algebra.find_multipath() {
+            return refuse(multipath.span, "`multipath`");
+        }
+        for id in node.children[0].components.clone().filter(|&id| !policy.program.components[id].is_generated) {
             let (component, name) = (&policy.program.components[id], &policy.program.components[id].name);
             let refuse_with = |subject: &str, help: &str| {
                 Err(Diagnostic::error(component.span, format!("FRR cannot express `{name}`, {subject}"))

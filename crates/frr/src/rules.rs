@@ -217,6 +217,9 @@ impl Builder<'_> {
                 }
             }
             Condition::RouteHas(_, operand) if self.read(operand) == ABSENT => select(false),
+            Condition::RouteHas(id, _) if self.context.program.components[id].name == "hierarchy class" => {
+                refuse(span, "a `hierarchy` whose `receive` can leave the bands")
+            }
             Condition::RouteHas(id, operand) if decision.find_attribute(id) == Some(BgpAttribute::Communities) => {
                 let test = self.read_community(operand).map(|community| Test::Communities(vec![community]));
                 Ok(test.map_or(otherwise, |test| self.chart.add_test(test, then, otherwise)))

@@ -184,6 +184,16 @@ fn overlay_has_definitions_and_the_verdict_on_its_med() {
 }
 
 #[test]
+fn overlay_with_a_hierarchy_and_route_rules_has_no_diagnostics() {
+    let (mut editor, policy) =
+        (Editor::start(), Document::load(&common::get_repository_path("examples/carrier/complete.mr")));
+    assert_eq!(editor.open_document(&policy), json!([]));
+    assert!(
+        editor.query_position("definition", &policy, "preference > 100")["uri"].as_str().unwrap().ends_with("edge.mr")
+    );
+}
+
+#[test]
 fn definitions_resolve_across_files() {
     let (mut editor, policy, library) = (Editor::start(), Document::load(&get_policy("communities")), load_library());
     editor.open_document(&policy);

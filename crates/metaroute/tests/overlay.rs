@@ -274,6 +274,7 @@ fn overlay_that_the_proof_does_not_cover_is_a_type_error() {
         ("overlay(path, over = lex(igp, med))", "the IGP of an `overlay` must be"),
         ("overlay(path, over = distance(max = 9) { originate 0  extend add 0 })", "the IGP of an `overlay` must be"),
         ("lex(med, overlay(path, over = igp))", "cannot be within `lex`"),
+        ("overlay(path, over = multipath(igp, max = 2))", "write `multipath(overlay(...), max = N)`"),
         ("overlay(path, over = igp, forward = tunnel)", "tunnels are not supported"),
         ("lex(path, within(route.path first, med), igp)", "must be in the first operand of an `overlay`"),
         ("overlay(lex(path, within(route.path last, med)), over = igp, advertise = all)", "such as `route.path first`"),
@@ -306,11 +307,66 @@ fn carrier_example_meets_its_intent_with_reflectors_and_in_a_full_mesh() {
     for name in ["routers.csv", "links.csv", "destinations.csv"] {
         std::fs::copy(example.join(name), mesh.path().join(name)).unwrap();
     }
-    for (policy, network) in [("reflectors.mr", &*example), ("full-mesh.mr", mesh.path())] {
+    for (policy, network) in [("complete.mr", &*example), ("reflectors.mr", &*example), ("full-mesh.mr", mesh.path())] {
         let report = run_json(
             0,
             &[&"simulate", &example.join(policy), &"--network", &network, &"--assertions", &example.join("intent.txt")],
         );
         assert_eq!(report["warnings"], Value::Array(Vec::new()));
+    }
+}
+
+#[test]
+fn complete_carrier_discards_a_blackhole_and_withdraws_an_unused_aggregate() {
+    let (example, directory) = (get_repository_path("examples/carrier"), TempDir::new().unwrap());
+    let (policy, routes) = (example.join("complete.mr"), directory.path().join("routes.csv"));
+    let prefixes = write_file(&directory, "prefixes.txt", "198.18.0.1\n198.18.0.9\n192.0.2.1");
+    let trace_packets = |events: &str| {
+        let events = write_file(&directory, "events.txt", events);
+        let outputs: common::Arguments = &[&"--events", &events, &"--prefixes", &prefixes, &"--routes-out", &routes];
+        run_json(0, &[&[&"simulate" as _, &policy as _, &"--network" as _, &example as _], outputs].concat());
+        let rows = metaroute_analysis::parse_routes_csv(&std::fs::read(&routes).unwrap()).unwrap();
+        Vec::from_iter(rows.into_iter().filter(|row| row.router == "larch-east").map(|row| row.forwarding_path))
+    };
+    // The provider hears only the aggregate, and not the peer's route.
+    assert_eq!(trace_packets(""), ["larch-east east-core2 east-edge cedar", "larch-east east-core2", "larch-east"]);
+    assert_eq!(trace_packets("link-down east-edge cedar"), ["larch-east"; 3]);
+}
+
+#[test]
+fn rejected_carrier_has_a_counterexample_that_runs() {
+    let (example, directory) = (get_repository_path("examples/carrier"), TempDir::new().unwrap());
+    for name in ["edge.mr", "transit-networks.txt"] {
+        std::fs::copy(example.join(name), directory.path().join(name)).unwrap();
+    }
+    let source = std::fs::read_to_string(example.join("complete.mr")).unwrap();
+    let decision = source.lines().find(|line| line.starts_with("let decision")).unwrap();
+    for (outer, status) in [("path", 0), ("path, within(route.path first, med)", 1)] {
+        let unsafe_decision = format!("let decision = overlay(lex(preference, {outer}, communities), over = igp)");
+        let policy = write_file(&directory, "policy.mr", source.replace(decision, &unsafe_decision));
+        let wheel = directory.path().join("wheel");
+        run_json(status, &[&"check", &policy, &"--counterexample", &wheel]);
+        let report = run_json(1, &[&"simulate", &policy, &"--network", &wheel, &"--allow-unsafe"]);
+        assert!(report["phases"][0]["dispute_wheel"].is_object(), "{report}");
+    }
+}
+
+#[test]
+fn preference_outside_its_band_is_a_warning_in_one_as_and_rejected_in_several() {
+    let directory = TempDir::new().unwrap();
+    let declarations = "attribute link.relation: enum(customer, peer, provider, internal)
+        let preference = local_preference(max = 200) {
+          originate 200
+          receive if link.relation == customer then set 90 else set 80
+          extend EXTEND
+        }";
+    let several = "if link.relation == internal then keep else if link.relation == customer then set 120 else set 100";
+    for (extend, operand, status, message) in [
+        ("keep", "overlay(lex(preference, path), over = igp)", 0, "customer a preference that is at most 100"),
+        (several, "lex(preference, path, igp)", 1, "a customer's route can have the preference 90"),
+    ] {
+        let body = format!("hierarchy(link.relation, by = router.asn, customers_above = 100, {operand})");
+        let policy = write_policy(&directory, &format!("{body}\n{}", declarations.replace("EXTEND", extend)));
+        assert_contains(&run_json(status, &[&"check", &policy])["diagnostics"].to_string(), message);
     }
 }

@@ -195,9 +195,10 @@ impl Network {
                         Diagnostic::warning(attribute.span, message)
                     }));
                 }
-                AttributeSource::Level { hierarchy, is_height: true } => {
-                    let [heights, depths] =
-                        BoundColumns { network: self, program, values: &values }.compute_levels(hierarchy)?;
+                AttributeSource::Level { hierarchy, is_height: true, is_external } => {
+                    let is_external = &self.select_routers(program, is_external, &values);
+                    let [heights, depths] = BoundColumns { network: self, program, values: &values, is_external }
+                        .compute_levels(hierarchy)?;
                     (values[id], values[id + 1]) = (heights.into(), depths.into());
                 }
                 AttributeSource::Reversed(name) => {

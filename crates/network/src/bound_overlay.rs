@@ -4,8 +4,8 @@ use crate::igp::{INFINITE_COST, Igp};
 use crate::schema::SESSIONS_FILE;
 use crate::{ArcId, Bindings, Network, NetworkError, Problem, RouterId, SessionRole};
 use metaroute_policy::{
-    AttributeId, AttributeSource, ComponentKind, ComponentValue, Context, LinkRole, Metric, Operand, Overlay,
-    PrefixListId, Program, Scope, Value, Weight,
+    AttributeId, ComponentKind, ComponentValue, Condition, Context, LinkRole, Metric, Operand, Overlay, PrefixListId,
+    Program, Scope, Value, Weight,
 };
 use std::sync::Arc;
 
@@ -41,11 +41,11 @@ impl BoundOverlay {
     }
 }
 
-struct RouterContext<'a>(&'a Bindings, RouterId);
+struct RouterContext<'a>(&'a [Arc<[Value]>], RouterId);
 
 impl Context for RouterContext<'_> {
     fn get_value(&self, operand: Operand) -> Value {
-        self.0.get_router_value(operand.get_attribute().expect("the operand is no constant"), self.1)
+        self.0[operand.get_attribute().expect("the operand is no constant")][self.1.index()]
     }
 
     fn is_prefix_in(&self, _: PrefixListId) -> bool {
@@ -80,17 +80,25 @@ impl Bindings {
 }
 
 impl Network {
+    /// Returns for each router whether `condition`, which reads only `router`, holds for the bound `values`.
+    pub(crate) fn select_routers(
+        &self,
+        program: &Program,
+        condition: &Condition,
+        values: &[Arc<[Value]>],
+    ) -> Vec<bool> {
+        let test_router =
+            |router| program.evaluate_condition(condition, &Weight(Vec::new()), &RouterContext(values, router));
+        self.list_routers().map(test_router).collect()
+    }
+
     /// Adds the overlay of `program` to `bindings`, which have its declared columns.
     pub(crate) fn bind_overlay(&self, program: &Program, bindings: &mut Bindings) -> Result<(), NetworkError> {
         let Some((overlay, id)) = program.find_overlay() else {
             return if self.has_sessions_file() { Err(Problem::NoOverlay.locate(SESSIONS_FILE, None)) } else { Ok(()) };
         };
-        let AttributeSource::LinkRole { is_external, .. } = &program.attributes[id].source else {
-            unreachable!("`find_overlay` has matched it")
-        };
-        let test_router =
-            |router| program.evaluate_condition(is_external, &Weight(Vec::new()), &RouterContext(bindings, router));
-        let is_external: Arc<[_]> = self.list_routers().map(test_router).collect();
+        let is_external = program.attributes[id].source.find_external_condition().expect("a role has one");
+        let is_external: Arc<[_]> = self.select_routers(program, is_external, &bindings.values).into();
         let uses_sessions = self
             .check_sessions(program, overlay, &is_external)
             .map_err(|problem| problem.locate(SESSIONS_FILE, None))?;

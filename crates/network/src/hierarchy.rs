@@ -13,6 +13,8 @@ pub(crate) struct BoundColumns<'a> {
     pub network: &'a Network,
     pub program: &'a Program,
     pub values: &'a [Arc<[Value]>],
+    /// By router.
+    pub is_external: &'a [bool],
 }
 
 impl BoundColumns<'_> {
@@ -38,7 +40,8 @@ impl BoundColumns<'_> {
         let as_ids = self.find_column(Scope::Router, &hierarchy.as_column).iter().map(number_as).collect_vec();
         let get_ends = |arc| [network.get_receiver(arc), network.get_sender(arc)].map(|router| as_ids[router.index()]);
         let find_relation = |&value: &Value| Relation::from_name(&self.program.symbols[value as usize]);
-        let relations = self.find_column(Scope::Link, "relation").iter().map(find_relation).collect_vec();
+        let relations = &self.find_column(Scope::Link, "relation")[..2 * network.count_physical_links()];
+        let relations = relations.iter().map(find_relation).collect_vec();
         // The arcs over which each AS learns from a customer.
         let mut customer_arcs = vec![Vec::new(); ids.len()];
         for (arc, &relation) in (0..).map(ArcId).zip(&relations) {
@@ -47,6 +50,14 @@ impl BoundColumns<'_> {
                 let ([router, neighbor], column) = (self.describe_link(arc), hierarchy.as_column.clone());
                 return Err(Problem::MisplacedRelation { router, neighbor, relation: relation.as_str(), column }
                     .locate(LINKS_FILE, None));
+            }
+            if hierarchy.is_single_as {
+                let ends = [network.get_receiver(arc), network.get_sender(arc)];
+                if own != other && ends.iter().all(|end| !self.is_external[end.index()]) {
+                    let ([router, neighbor], column) = (self.describe_link(arc), hierarchy.as_column.clone());
+                    return Err(Problem::SeveralAses { router, neighbor, column }.locate(LINKS_FILE, None));
+                }
+                continue;
             }
             customer_arcs[own].extend((relation == Relation::Customer).then_some(arc));
         }
@@ -96,7 +107,11 @@ impl BoundColumns<'_> {
                 originations.map(|origination| (origination.router, origination.profile)).find_map(find_outside);
             return problem.map_or(Ok(()), |problem| Err(problem.locate(DESTINATIONS_FILE, None)));
         };
-        for arc in relations.iter().positions(|&own| own == Some(relation)).map(ArcId::from_index) {
+        let is_covered = |&arc: &ArcId| {
+            [network.get_receiver(arc), network.get_sender(arc)].map(|end| self.is_external[end.index()])
+                == [false, column.is_received]
+        };
+        for arc in relations.iter().positions(|&own| own == Some(relation)).map(ArcId::from_index).filter(is_covered) {
             let index = match column.scope {
                 Scope::Link => arc.0,
                 _ if column.is_of_neighbor => network.get_sender(arc).0,

@@ -26,7 +26,7 @@ fn hierarchy_changes_no_selection() {
     let (progress, mut routed_count) = (Progress::default(), 0);
     for_each_seed(150, |seed| {
         let rng = &mut create_rng(seed);
-        let sources = generate_hierarchy_policies(rng);
+        let sources = generate_hierarchy_policies(rng, seed % 3 == 0);
         let [policy, written_out] = sources.each_ref().map(|source| Arc::new(compile_policy(source)));
         assert!(metaroute_prover::is_accepted(&policy), "{}", sources[0]);
         let router_count = rng.random_range(6..40);

@@ -4,6 +4,9 @@
 //! hierarchy for a preference in the upper band, and otherwise [`LEVEL_COUNT`] plus its depth. So at one router it orders routes
 //! as their preferences do, or not at all, and each link between two ASes makes it worse. The *class*, which ranks last, is 0
 //! for an own or a customer's route, and otherwise 1.
+//!
+//! An `overlay` is one AS, and settles whatever its preferences are. There the level is constant, and the class is a flag that
+//! does not rank. `send` reads it only if `receive` can leave the bands.
 
 use std::collections::BTreeSet;
 
@@ -48,6 +51,8 @@ pub struct Hierarchy {
     /// The router attribute that identifies an AS.
     pub as_column: String,
     pub customers_above: Value,
+    /// Whether the policy has an `overlay`.
+    pub is_single_as: bool,
     pub preference_columns: BTreeSet<PreferenceColumn>,
 }
 
@@ -59,6 +64,8 @@ pub struct PreferenceColumn {
     pub is_of_neighbor: bool,
     /// `None` for an origination, which needs the upper band.
     pub relation: Option<Relation>,
+    /// Whether `receive` assigns it, rather than `extend` or `originate`.
+    pub is_received: bool,
 }
 
 /// The bands that the result of an action on the preference can be in.
@@ -97,53 +104,85 @@ pub(crate) struct HierarchyLowering {
     pub level_attributes: [AttributeId; 2],
     pub level: ComponentId,
     pub class: ComponentId,
+    pub is_single_as: bool,
 }
 
-/// The `originate` and `extend` of a component.
-pub(crate) type Rules = [Action; 2];
+/// What the generated components do on the links that one action of the preference covers.
+pub(crate) struct LinkRules {
+    /// Those of the level and of the class.
+    pub actions: [Action; 2],
+    pub denials: Vec<Denial>,
+    /// Each attribute that the action can assign on a link between two ASes. The denials prohibit a route if one is in the wrong
+    /// band, which binding excludes.
+    pub columns: BTreeSet<(Operand, Relation)>,
+    /// The first relation to another AS on which the preference can be in the wrong band.
+    pub deviating_relation: Option<Relation>,
+}
 
 impl HierarchyLowering {
-    /// Returns the rules of the level and the class, and the `deny` rules. `extend` is that of the preference, and
-    /// `own_columns` are the attributes that it can originate. Each attribute that it can assign on a link between two ASes is
-    /// added to `columns`. The rules prohibit a route if any of these is in the wrong band, which binding excludes.
-    pub(crate) fn build_rules(
-        &self,
-        extend: &Action,
-        own_columns: &[Operand],
-        columns: &mut BTreeSet<(Operand, Relation)>,
-    ) -> ([Rules; 2], Vec<Denial>) {
-        let (mut level_arms, mut class_arms, mut conditions) = (Vec::new(), Vec::new(), Vec::new());
+    /// Returns the `originate` of the level and of the class. `columns` are the attributes that the preference can originate.
+    pub(crate) fn build_originations(&self, columns: &[Operand]) -> [Action; 2] {
+        let is_outside = Condition::disjoin(columns.iter().map(|&operand| self.test_other_band(operand, true)));
+        let level =
+            if self.is_single_as { self.apply(Operation::Set(Operand::Constant(0))) } else { self.set_level(true) };
+        [level, Action::build_if(&is_outside, self.apply(Operation::Prohibit), self.set_class(false))]
+    }
+
+    /// `action` is the `receive` of the preference if `is_received`, and otherwise its `extend`.
+    pub(crate) fn build_link_rules(&self, action: &Action, is_received: bool) -> LinkRules {
+        let (mut level_arms, mut class_arms, mut denials) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut columns, mut deviating_relation) = (BTreeSet::new(), None);
         for &(relation, value) in &self.relations {
-            let bands = self.find_bands(extend, (relation, value), columns);
+            let bands = self.find_bands(action, (relation, value), &mut columns);
             let (can_deviate, usual_action) = match relation {
                 Relation::Customer => (bands.can_be_lower, self.set_level(true)),
                 Relation::Internal => (bands.can_be_upper || bands.can_be_lower, self.apply(Operation::Keep)),
                 _ => (bands.can_be_upper || bands.can_be_kept, self.set_level(false)),
             };
-            level_arms.push((value, if can_deviate { self.follow_preference(extend, relation) } else { usual_action }));
+            deviating_relation =
+                deviating_relation.or((can_deviate && relation != Relation::Internal).then_some(relation));
+            level_arms.push((value, if can_deviate { self.follow_preference(action, relation) } else { usual_action }));
             let is_lost = matches!(relation, Relation::Peer | Relation::Provider);
-            class_arms.push((
-                value,
-                self.apply(if is_lost { Operation::Set(Operand::Constant(1)) } else { Operation::Keep }),
-            ));
+            class_arms.push((value, if is_lost { self.set_class(true) } else { self.apply(Operation::Keep) }));
             let is_relation = Condition::test_membership(Operand::Link(self.relation_attribute), [value]);
             let own = columns.iter().filter(|column| column.1 == relation);
             let is_outside = own.map(|&(operand, _)| self.test_other_band(operand, relation == Relation::Customer));
-            let is_denied = Condition::disjoin(is_outside.chain([self.build_denial(relation, can_deviate)]));
-            conditions.push(Condition::conjoin([is_relation, is_denied]));
+            let is_invalid =
+                if is_received { self.test_wrong_as(relation) } else { self.build_denial(relation, can_deviate) };
+            let condition = Condition::conjoin([is_relation, Condition::disjoin(is_outside.chain([is_invalid]))]);
+            denials.push(Denial { condition, span: self.span });
         }
         let dispatch = |arms: Vec<_>| Action::Match {
             operand: Operand::Link(self.relation_attribute),
             arms: arms.into(),
             default: None,
         };
-        let is_outside = Condition::disjoin(own_columns.iter().map(|&operand| self.test_other_band(operand, true)));
-        let own_class = self.apply(Operation::Set(Operand::Constant(0)));
-        let rules = [
-            [self.set_level(true), dispatch(level_arms)],
-            [Action::build_if(&is_outside, self.apply(Operation::Prohibit), own_class), dispatch(class_arms)],
-        ];
-        (rules, conditions.into_iter().map(|condition| Denial { condition, span: self.span }).collect())
+        let level = if self.is_single_as { self.apply(Operation::Keep) } else { dispatch(level_arms) };
+        LinkRules { actions: [level, dispatch(class_arms)], denials, columns, deviating_relation }
+    }
+
+    /// Returns the `deny send` of the routes of peers and providers. If `keeps_bands`, the preference tells them.
+    pub(crate) fn build_send_denial(&self, keeps_bands: bool) -> Denial {
+        let upstream = self.relations.iter().filter(|entry| matches!(entry.0, Relation::Peer | Relation::Provider));
+        let is_upstream =
+            Condition::test_membership(Operand::Link(self.relation_attribute), upstream.map(|entry| entry.1));
+        let is_valley = match (keeps_bands, self.is_single_as) {
+            (true, _) => Condition::RouteCompare(
+                self.level + 1,
+                Comparison::LessOrEqual,
+                Operand::Constant(self.customers_above),
+            ),
+            (false, true) => Condition::RouteHas(self.class, Operand::Constant(1)),
+            (false, false) => Condition::RouteCompare(self.class, Comparison::NotEqual, Operand::Constant(0)),
+        };
+        Denial { condition: Condition::conjoin([is_upstream, is_valley]), span: self.span }
+    }
+
+    fn set_class(&self, is_upstream: bool) -> Action {
+        self.apply(match self.is_single_as {
+            true => Operation::SetMembers(Vec::from_iter(is_upstream.then_some(Operand::Constant(1)))),
+            false => Operation::Set(Operand::Constant(is_upstream.into())),
+        })
     }
 
     /// Only the test of the class prohibits a route of a stable state. The other tests give the prover what binding has
@@ -154,21 +193,23 @@ impl HierarchyLowering {
         let exceeds_height =
             |comparison| Condition::conjoin([self.test_upper_band(), compare_level(comparison, height)]);
         let is_valley = Condition::RouteCompare(self.class, Comparison::NotEqual, Operand::Constant(0));
+        let is_wrong_as = self.test_wrong_as(relation);
+        Condition::disjoin(match relation {
+            Relation::Customer => vec![is_wrong_as, is_valley, exceeds_height(Comparison::GreaterOrEqual)],
+            Relation::Peer => vec![is_wrong_as, is_valley],
+            Relation::Provider => vec![is_wrong_as, compare_level(Comparison::GreaterOrEqual, depth)],
+            Relation::Internal if can_deviate => {
+                vec![is_wrong_as, exceeds_height(Comparison::Greater), compare_level(Comparison::Greater, depth)]
+            }
+            Relation::Internal => vec![is_wrong_as],
+        })
+    }
+
+    /// The condition that the ASes of a link contradict its `relation`.
+    fn test_wrong_as(&self, relation: Relation) -> Condition {
         let [own_as, neighbor_as] = [Operand::Router, Operand::Neighbor].map(|build| build(self.as_attribute));
         let is_same_as = Condition::Compare(own_as, Comparison::Equal, neighbor_as);
-        Condition::disjoin(match relation {
-            Relation::Customer => vec![is_same_as, is_valley, exceeds_height(Comparison::GreaterOrEqual)],
-            Relation::Peer => vec![is_same_as, is_valley],
-            Relation::Provider => vec![is_same_as, compare_level(Comparison::GreaterOrEqual, depth)],
-            Relation::Internal if can_deviate => {
-                vec![
-                    is_same_as.negate(),
-                    exceeds_height(Comparison::Greater),
-                    compare_level(Comparison::Greater, depth),
-                ]
-            }
-            Relation::Internal => vec![is_same_as.negate()],
-        })
+        if relation == Relation::Internal { is_same_as.negate() } else { is_same_as }
     }
 
     fn apply(&self, operation: Operation) -> Action {

@@ -114,8 +114,8 @@ pub enum AttributeSource {
     /// column are consecutive. The items of a set are sorted and distinct.
     Item { column: String, index: usize, count: usize, is_set: bool },
     /// The height of the router's AS in the network's hierarchy, or else [`crate::LEVEL_COUNT`] plus its depth. The
-    /// attribute for the depth directly follows that for the height.
-    Level { hierarchy: Hierarchy, is_height: bool },
+    /// attribute for the depth directly follows that for the height. `is_external` reads only `router`.
+    Level { hierarchy: Hierarchy, is_height: bool, is_external: Condition },
     /// The link attribute of this name, in the other direction of the link.
     Reversed(String),
     /// 1 in both directions of a session on which `receive` accepts more routes than its `max_prefixes`, and otherwise 0.
@@ -128,6 +128,16 @@ pub enum AttributeSource {
     /// 1 at a router where an `aggregate` or `advertise` rule suppresses its prefixes. It depends on the stable routes to other
     /// prefixes, so a network binds it to 0 and the engine resolves it.
     Dependency(Dependency),
+}
+
+impl AttributeSource {
+    /// Returns the condition of `external`, if the values depend on it.
+    pub fn find_external_condition(&self) -> Option<&Condition> {
+        match self {
+            Self::Level { is_external, .. } | Self::LinkRole { is_external, .. } => Some(is_external),
+            _ => None,
+        }
+    }
 }
 
 impl Attribute {

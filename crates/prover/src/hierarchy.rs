@@ -1,6 +1,6 @@
 //! The obligation of `hierarchy`: a preference is in the upper band exactly if the route is an own or a customer's.
 
-use metaroute_policy::{Algebra, AlgebraKind, ComponentId, Hierarchy, LEVEL_COUNT, Program, Weight};
+use metaroute_policy::{Algebra, AlgebraKind, ComponentId, Hierarchy, INSIDE, LEVEL_COUNT, Program, STAGE, Weight};
 
 use crate::abstraction::DataMode;
 use crate::encode::Layout;
@@ -14,6 +14,7 @@ pub(crate) struct Bands<'a> {
     pub level: ComponentId,
     pub preference: ComponentId,
     class: ComponentId,
+    has_boundary: bool,
 }
 
 /// Why the obligation and strict monotonicity were not both proved.
@@ -24,23 +25,26 @@ pub(crate) enum BandFailure {
 }
 
 impl<'a> Bands<'a> {
+    /// Returns `None` under an overlay, whose proof needs no bands.
     pub(crate) fn find(root: &'a Algebra) -> Option<Self> {
         root.list_nodes().into_iter().find_map(|node| {
             let AlgebraKind::Hierarchy { hierarchy, .. } = &node.kind else { return None };
             let (level, class) = (node.components.start, node.components.end - 1);
-            Some(Self { hierarchy, level, preference: level + 1, class })
+            let has_boundary = root.find_boundary().is_some();
+            (!hierarchy.is_single_as).then_some(Self { hierarchy, level, preference: level + 1, class, has_boundary })
         })
     }
 
-    /// The level, the preference and the class agree.
+    /// The level, the preference and the class agree, unless the route has been sent to an external router.
     pub(crate) fn to_invariant(&self) -> Invariant {
         let bounds =
             [(self.class, 0), (self.level, LEVEL_COUNT - 1), (self.preference, self.hierarchy.customers_above)];
         let [is_customer, has_upper_level, has_lower_preference] =
             bounds.map(|(id, max)| Atom::from_upper_bound(id, max));
+        let is_sent = self.has_boundary.then(|| (Atom::from_upper_bound(STAGE, INSIDE), false));
         let list_clauses = |value: bool| {
             [(has_upper_level, !value), (has_lower_preference, value)]
-                .map(|literal| vec![(is_customer, value), literal])
+                .map(|literal| is_sent.into_iter().chain([(is_customer, value), literal]).collect())
         };
         Invariant { clauses: [true, false].into_iter().flat_map(list_clauses).collect() }
     }

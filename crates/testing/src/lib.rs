@@ -24,7 +24,7 @@ pub use hierarchy::{generate_hierarchy_network, generate_hierarchy_policies};
 pub use long_lists::LongLists;
 pub use network::{NetworkShape, generate_network};
 pub use oracle::{Oracle, OracleRoute};
-pub use overlay::{BgpRoute, OWN_AS, OverlayCase, OverlayForm, follow_bgp_routes};
+pub use overlay::{BgpRoute, OWN_AS, OverlayCase, OverlayForm, list_next_hops, list_reached_routers};
 pub use policy::{Safety, Scale, compile_policy, generate_policy};
 pub use route_feed::RouteFeed;
 pub use schema::Schema;

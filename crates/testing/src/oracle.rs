@@ -21,6 +21,8 @@ pub struct OracleRoute {
 #[derive(Clone)]
 pub struct Oracle {
     network: Network,
+    /// `network` without the physical links that are unusable.
+    subgraph: Network,
     /// With the stable values of the `aggregate` and `advertise` rules.
     bindings: Bindings,
     /// Indexed by destination, then by router.
@@ -43,7 +45,8 @@ impl Oracle {
             network.list_physical_links().filter(|link| link.arcs().iter().all(|arc| !is_usable[arc.index()]));
         let subgraph = &network.with_failures(&Vec::from_iter(unusable_links), &[]);
         let bindings = subgraph.bind(program).unwrap_or_else(|error| panic!("{error}"));
-        let mut oracle = Self { network: network.clone(), bindings, routes: Vec::new(), is_usable };
+        let mut oracle =
+            Self { network: network.clone(), subgraph: subgraph.clone(), bindings, routes: Vec::new(), is_usable };
         for _ in 0..=program.list_dependencies().count() {
             let solve =
                 |destination| solve_destination(program, subgraph, &oracle.bindings, destination, &is_arc_usable);
@@ -75,7 +78,7 @@ impl Oracle {
     /// For each destination, the arcs that tie with the selected arc of their receiver, by receiver and in tie-break order.
     /// Without `multipath`, those are parallel to it.
     pub fn list_ties(&self, program: &Program) -> Vec<Vec<ArcId>> {
-        let (network, bindings) = (&self.network, &self.bindings);
+        let (network, bindings) = (&self.subgraph, &self.bindings);
         let arcs = network.list_routers().flat_map(|router| network.get_incoming_arcs(router)).copied();
         let is_tie = |arc: ArcId, destination| {
             let [route, offered] =

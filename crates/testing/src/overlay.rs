@@ -13,6 +13,8 @@ use crate::{TestRng, compile_policy, create_rng};
 
 pub const OWN_AS: u32 = 64500;
 const PREFIX_COUNT: u32 = 12;
+const AGGREGATE: &str = "10.1.0.0/16";
+const CONDITIONAL_PREFIX: &str = "10.1.0.0/24";
 
 /// The arguments of `overlay`, and the sessions that they permit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +27,32 @@ pub enum OverlayForm {
     Med,
 }
 
+/// Where the policy has a `hierarchy`, whose upper band starts above 100.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum HierarchyForm {
+    None,
+    Around,
+    Within,
+    /// `receive` also gives the lowest preference to any route through AS 64513.
+    Deviating,
+}
+
+/// What determines the text of a policy.
+#[derive(Clone, Copy)]
+struct PolicyOptions {
+    form: OverlayForm,
+    metric_column: &'static str,
+    /// `receive` refuses the routes that have this AS in their path.
+    denied_as: u32,
+    /// It also refuses 10.0.N.0/24 from `x0`.
+    denied_number: u32,
+    hierarchy: HierarchyForm,
+    /// The `max` of `multipath`.
+    max_link_count: Option<usize>,
+    /// If the policy has `discard`, `aggregate` and `advertise` rules: the IGP distance that they compare with.
+    rule_distance: Option<u32>,
+}
+
 /// A policy with an overlay, and a network for it. It prints both if the test panics.
 pub struct OverlayCase {
     pub rng: TestRng,
@@ -32,41 +60,54 @@ pub struct OverlayCase {
     pub policy: Arc<Policy>,
     pub files: NetworkFiles,
     pub network: Network,
-    metric_column: &'static str,
-    /// `receive` refuses the routes that have this AS in their path.
-    denied_as: u32,
-    /// It also refuses 10.0.N.0/24 from `x0`.
-    denied_number: u32,
+    options: PolicyOptions,
     log: Vec<String>,
 }
 
 impl OverlayCase {
+    /// The policy may also have a `hierarchy` that leaves its bands, `multipath`, and rules that read selected routes.
     pub fn new(seed: u64) -> Self {
+        let mut case = Self::new_exportable(seed);
+        let rng = &mut case.rng;
+        case.options.hierarchy = if rng.random_bool(0.2) { HierarchyForm::Deviating } else { case.options.hierarchy };
+        case.options.max_link_count = [None, None, Some(2), Some(16)][rng.random_range(0..4)];
+        case.options.rule_distance = rng.random_bool(0.5).then(|| rng.random_range(2..6));
+        case.policy = Arc::new(compile_policy(&case.options.format_policy()));
+        case
+    }
+
+    /// The policy has only what `export frr` can express.
+    pub fn new_exportable(seed: u64) -> Self {
         let form =
             [OverlayForm::Reflectors, OverlayForm::Med, OverlayForm::Reflectors, OverlayForm::Peers][seed as usize % 4];
         let mut rng = create_rng(seed);
         let files = generate_files(&mut rng, form);
-        let (metric_column, denied_as, network) = ("metric", 64519, files.parse().unwrap());
-        let policy = Arc::new(compile_policy(&format_policy(form, metric_column, denied_as, 0)));
-        Self { rng, form, policy, files, network, metric_column, denied_as, denied_number: 0, log: Vec::new() }
+        let options = PolicyOptions {
+            form,
+            metric_column: "metric",
+            denied_as: 64519,
+            denied_number: 0,
+            hierarchy: [HierarchyForm::None, HierarchyForm::Around, HierarchyForm::Within][seed as usize % 3],
+            max_link_count: None,
+            rule_distance: None,
+        };
+        let policy = Arc::new(compile_policy(&options.format_policy()));
+        Self { rng, form, policy, network: files.parse().unwrap(), files, options, log: Vec::new() }
     }
 
     /// Applies an event, an edit of the policy or an edit of the inventory.
     pub fn apply_random_change(&mut self) {
         match self.rng.random_range(0..8) {
             0 => {
-                match self.rng.random_range(0..3) {
-                    0 => self.metric_column = ["metric", "other_metric"][self.rng.random_range(0..2)],
-                    1 => self.denied_as = self.rng.random_range(64510..64514),
-                    _ => self.denied_number = self.rng.random_range(0..PREFIX_COUNT),
+                let (rng, options) = (&mut self.rng, &mut self.options);
+                match rng.random_range(0..4) {
+                    0 => options.metric_column = ["metric", "other_metric"][rng.random_range(0..2)],
+                    1 => options.denied_as = rng.random_range(64510..64514),
+                    2 if options.rule_distance.is_some() => options.rule_distance = Some(rng.random_range(2..6)),
+                    _ => options.denied_number = rng.random_range(0..PREFIX_COUNT),
                 }
-                self.policy = Arc::new(compile_policy(&format_policy(
-                    self.form,
-                    self.metric_column,
-                    self.denied_as,
-                    self.denied_number,
-                )));
-                self.log.push(format!("# {} {} {}", self.metric_column, self.denied_as, self.denied_number));
+                self.policy = Arc::new(compile_policy(&options.format_policy()));
+                self.log.push(format!("# {} {} {}", options.metric_column, options.denied_as, options.denied_number));
             }
             1 => self.edit_inventory(),
             _ => (0..self.rng.random_range(1..3)).for_each(|_| self.apply_random_event()),
@@ -128,20 +169,38 @@ impl OverlayCase {
 
     /// Returns the route of each router in `network`, which is a state of this case.
     pub fn solve_bgp(&self, network: &Network, destination: DestinationId) -> Vec<Option<BgpRoute>> {
-        let solver = Solver { case: self, network, distances: compute_distances(network, self.metric_column) };
+        let mut solver = Solver {
+            case: self,
+            network,
+            distances: compute_distances(network, self.options.metric_column),
+            is_suppressed: false,
+        };
+        let get_route = |prefix: &str, name| {
+            let routes = self.solve_bgp(network, network.find_destination(&prefix.parse().unwrap())?);
+            routes[network.find_router(name)?.index()].clone()
+        };
+        if let Some(distance) = self.options.rule_distance {
+            solver.is_suppressed = match &*network.get_prefix(destination).to_string() {
+                AGGREGATE => !["10.1.0.0/24", "10.1.1.0/24"]
+                    .iter()
+                    .any(|&prefix| get_route(prefix, "r3").is_some_and(|route| route.distance < distance)),
+                CONDITIONAL_PREFIX => get_route("10.0.1.0/24", "r1").is_some(),
+                _ => false,
+            };
+        }
         let entering = network.list_routers().map(|router| solver.list_entering(router, destination)).collect_vec();
         let mut selections: Vec<Option<Candidate>> = vec![None; network.router_count()];
+        let list_best = |router: RouterId, selections: &[Option<Candidate>]| {
+            let heard =
+                network.list_routers().flat_map(|sender| solver.list_heard([router, sender], &entering, selections));
+            solver.list_best(router, entering[router.index()].iter().cloned().chain(heard).collect())
+        };
         for _ in 0..1000 {
-            let select = |router: RouterId| {
-                let heard = network
-                    .list_routers()
-                    .flat_map(|sender| solver.list_heard([router, sender], &entering, &selections));
-                solver.select_best(router, entering[router.index()].iter().cloned().chain(heard).collect())
-            };
-            let next = network.list_routers().map(select).collect_vec();
+            let next =
+                network.list_routers().map(|router| list_best(router, &selections).into_iter().next()).collect_vec();
             if std::mem::replace(&mut selections, next) == selections {
                 let resolve_route = |router: RouterId| match &selections[router.index()] {
-                    Some(selection) => Some(solver.resolve_route(router, selection)),
+                    Some(_) => Some(solver.resolve_route(router, destination, &list_best(router, &selections))),
                     None => solver.select_external(router, destination, &selections),
                 };
                 return network.list_routers().map(resolve_route).collect();
@@ -155,42 +214,69 @@ impl Drop for OverlayCase {
     fn drop(&mut self) {
         if std::thread::panicking() {
             let texts = self.files.list_texts().chain(&self.log).join("\n");
-            eprintln!("{}\n{texts}", format_policy(self.form, self.metric_column, self.denied_as, self.denied_number));
+            eprintln!("{}\n{texts}", self.options.format_policy());
         }
     }
 }
 
-fn format_policy(form: OverlayForm, metric_column: &str, denied_as: u32, denied_number: u32) -> String {
-    let (med, arguments) = match form {
-        OverlayForm::Peers => ("med", "advertise = best"),
-        OverlayForm::Reflectors => ("med", "prefer = fewest_reflections"),
-        OverlayForm::Med => ("within(route.path first, med)", "advertise = minimal"),
-    };
-    format!(
-        "attribute router.asn: 1..65_535
+impl PolicyOptions {
+    fn format_policy(self) -> String {
+        let Self { form, metric_column, denied_as, denied_number, hierarchy, .. } = self;
+        let (med, arguments) = match form {
+            OverlayForm::Peers => ("med", "advertise = best"),
+            OverlayForm::Reflectors => ("med", "prefer = fewest_reflections"),
+            OverlayForm::Med => ("within(route.path first, med)", "advertise = minimal"),
+        };
+        let add_hierarchy = |algebra, forms: &[_]| match forms.contains(&hierarchy) {
+            true => format!("hierarchy(link.relation, by = router.asn, customers_above = 100, {algebra})"),
+            false => algebra,
+        };
+        let outer = add_hierarchy(format!("lex(preference, path, {med})"), &[HierarchyForm::Within]);
+        let mut algebra = format!("overlay({outer}, over = igp, {arguments})");
+        if let Some(count) = self.max_link_count {
+            algebra = format!("multipath({algebra}, max = {count})");
+        }
+        let algebra = add_hierarchy(algebra, &[HierarchyForm::Around, HierarchyForm::Deviating]);
+        let deviation =
+            if hierarchy == HierarchyForm::Deviating { "if route.path has 64513 then set 90 else " } else { "" };
+        let rules = self.rule_distance.map_or(String::new(), |distance| {
+            format!(
+                "  discard router.name == \"r2\" and route.path has 64512
+  discard router.name == \"r0\" and route.igp > {distance}
+  aggregate {AGGREGATE} at router.name == \"r3\" from route.igp < {distance}
+  advertise {CONDITIONAL_PREFIX} at router.name == \"r1\" unless 10.0.1.0/24
+"
+            )
+        });
+        format!(
+            "attribute router.asn: 1..65_535
+attribute link.relation: enum(customer, peer, provider, internal)
 attribute link.metric: 1..9
 attribute link.other_metric: 1..9
 attribute link.preference: 100..120
 attribute link.med: optional 0..9
 external router.asn != {OWN_AS}
-let preference = local_preference(max = 200) as bgp.local_pref {{ originate 100  receive set link.preference  extend keep }}
+let preference = local_preference(max = 200) as bgp.local_pref {{ originate 110  receive {deviation}set link.preference  extend keep }}
 let path = sequence(router.asn, max_length = 9) as bgp.as_path {{ originate []  extend keep  send prepend router.asn }}
 let med = distance(max = 9) as bgp.med {{ originate 0  receive if link.med == absent then keep else set link.med  extend keep  send set 0 }}
 let igp = distance(max = 1000) {{ originate 0  extend add link.{metric_column} }}
 let denied = [10.0.{denied_number}.0/24] exact
-policy carrier = filter(overlay(lex(preference, path, {med}), over = igp, {arguments})) {{
+policy carrier = filter({algebra}) {{
   deny receive route.path has {denied_as}
   deny receive neighbor.name == \"x0\" and prefix in denied
-}}
+{rules}}}
 "
-    )
+        )
+    }
 }
 
 fn generate_files(rng: &mut TestRng, form: OverlayForm) -> NetworkFiles {
     let mut files = NetworkFiles {
         routers: "name,asn\n".to_owned(),
-        links: "router,neighbor,metric,reverse_metric,other_metric,preference,med\n".to_owned(),
-        destinations: "prefix,router,as_path,med\n10.1.0.0/24,r0,,\n10.1.1.0/24,r1,,\n10.1.1.0/24,r2,,\n".to_owned(),
+        links: "router,neighbor,metric,reverse_metric,other_metric,preference,med,relation\n".to_owned(),
+        destinations:
+            "prefix,router,as_path,med\n10.1.0.0/24,r0,,\n10.1.1.0/24,r1,,\n10.1.1.0/24,r2,,\n10.1.0.0/16,r3,,\n"
+                .to_owned(),
         ..NetworkFiles::default()
     };
     let internal_count = rng.random_range(4..9);
@@ -200,7 +286,7 @@ fn generate_files(rng: &mut TestRng, form: OverlayForm) -> NetworkFiles {
             let [metric, reverse, other] = [(); 3].map(|()| rng.random_range(1..4));
             let reverse = if rng.random_bool(0.3) { reverse } else { metric };
             files.links += &format!(
-                "r{},r{router},{metric},{reverse},{other},100,\n",
+                "r{},r{router},{metric},{reverse},{other},100,,internal\n",
                 rng.random_range(router.max(3) - 3..router)
             );
         }
@@ -210,8 +296,9 @@ fn generate_files(rng: &mut TestRng, form: OverlayForm) -> NetworkFiles {
         files.routers += &format!("x{index},{asn}\n");
         for router in (0..internal_count).choose_multiple(rng, 1 + index % 2) {
             let (preference, med) =
-                (if rng.random_bool(0.1) { 120 } else { 100 }, ["", "", "", "0", "2"].choose(rng).unwrap());
-            files.links += &format!("r{router},x{index},1,1,1,{preference},{med}\n");
+                (if rng.random_bool(0.15) { 120 } else { 100 }, ["", "", "", "0", "2"].choose(rng).unwrap());
+            let relation = if preference > 100 { "customer" } else { ["peer", "provider"][rng.random_range(0..2)] };
+            files.links += &format!("r{router},x{index},1,1,1,{preference},{med},{relation}\n");
         }
         for prefix in ["10.0.0.0/16", "10.0.0.0/20"].into_iter().filter(|_| rng.random_bool(0.3)).collect_vec() {
             files.destinations += &format!("{prefix},x{index},{asn},\n");
@@ -246,8 +333,10 @@ fn generate_files(rng: &mut TestRng, form: OverlayForm) -> NetworkFiles {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BgpRoute {
     pub exit: RouterId,
-    /// The links to the next hop, in row order. None for the router's own origination.
+    /// The links to the next hops, the selected one first. None for the router's own origination.
     pub arcs: Vec<ArcId>,
+    pub is_discard: bool,
+    distance: u32,
 }
 
 #[derive(Clone, PartialEq)]
@@ -268,6 +357,8 @@ struct Solver<'a> {
     network: &'a Network,
     /// By source and target.
     distances: Vec<Vec<Option<u32>>>,
+    /// Whether the `aggregate` or `advertise` rule of the destination suppresses it.
+    is_suppressed: bool,
 }
 
 fn read_number(cell: Option<&str>) -> u32 {
@@ -304,12 +395,28 @@ fn compute_distances(network: &Network, column: &str) -> Vec<Vec<Option<u32>>> {
 }
 
 impl Solver<'_> {
+    fn is_aggregate(&self, router: RouterId, destination: DestinationId) -> bool {
+        self.case.options.rule_distance.is_some()
+            && (self.network.get_router_name(router), &*self.network.get_prefix(destination).to_string())
+                == ("r3", AGGREGATE)
+    }
+
+    /// Returns the first of `arcs`, then those that `multipath` adds, or without it the parallel ones.
+    fn select_arcs(&self, arcs: impl IntoIterator<Item = ArcId>) -> Vec<ArcId> {
+        let (mut arcs, get_sender) = (arcs.into_iter().unique().collect_vec(), |arc| self.network.get_sender(arc));
+        let Some(&first) = arcs.first() else { return arcs };
+        arcs[1..].sort_by_key(|&arc| (get_sender(arc), arc));
+        arcs.retain(|&arc| self.case.options.max_link_count.is_some() || get_sender(arc) == get_sender(first));
+        arcs.truncate(self.case.options.max_link_count.unwrap_or(usize::MAX));
+        arcs
+    }
+
     /// Returns the origination of `exit`, and the routes that it accepts from external routers.
     fn list_entering(&self, exit: RouterId, destination: DestinationId) -> Vec<Candidate> {
         let (network, mut candidates) = (self.network, Vec::new());
         for &origination in network.get_originations(destination).iter().filter(|_| is_internal(network, exit)) {
             let own = Candidate {
-                preference: 100,
+                preference: 110,
                 path: Vec::new(),
                 med: 0,
                 exit,
@@ -317,19 +424,23 @@ impl Solver<'_> {
                 senders: Vec::new(),
                 is_from_client: false,
             };
-            candidates.extend((origination.router == exit).then(|| own.clone()));
+            let is_withdrawn = self.is_suppressed && self.is_aggregate(exit, destination);
+            candidates.extend((origination.router == exit && !is_withdrawn).then(|| own.clone()));
             let cell = network.get_origination_attribute(origination, "as_path").unwrap_or_default();
             let path = cell.split_whitespace().map(|asn| asn.parse().unwrap()).collect_vec();
             let is_listed =
-                network.get_prefix(destination).to_string() == format!("10.0.{}.0/24", self.case.denied_number);
-            let is_denied =
-                path.contains(&self.case.denied_as) || is_listed && network.get_router_name(origination.router) == "x0";
+                network.get_prefix(destination).to_string() == format!("10.0.{}.0/24", self.case.options.denied_number);
+            let is_denied = path.contains(&self.case.options.denied_as)
+                || is_listed && network.get_router_name(origination.router) == "x0";
             for &arc in network.find_arcs(exit, origination.router) {
                 if network.is_arc_up(arc) && !is_internal(network, origination.router) && !is_denied {
                     let med = network
                         .get_link_attribute(arc, "med")
                         .or(network.get_origination_attribute(origination, "med"));
-                    let preference = read_number(network.get_link_attribute(arc, "preference"));
+                    let preference = match self.case.options.hierarchy {
+                        HierarchyForm::Deviating if path.contains(&64513) => 90,
+                        _ => read_number(network.get_link_attribute(arc, "preference")),
+                    };
                     candidates.push(Candidate {
                         preference,
                         path: path.clone(),
@@ -370,11 +481,12 @@ impl Solver<'_> {
         passed.map(extend).collect()
     }
 
-    fn select_best(&self, router: RouterId, candidates: Vec<Candidate>) -> Option<Candidate> {
+    /// Returns the selected one of `candidates`, then those that tie with it up to the IGP distance.
+    fn list_best(&self, router: RouterId, candidates: Vec<Candidate>) -> Vec<Candidate> {
         let (form, get_attributes) =
             (self.case.form, |route: &Candidate| (u32::MAX - route.preference, route.path.len()));
-        let best_attributes = candidates.iter().map(get_attributes).min()?;
-        let tied = candidates.iter().filter(|route| get_attributes(route) == best_attributes);
+        let best_attributes = candidates.iter().map(get_attributes).min();
+        let tied = candidates.iter().filter(|route| Some(get_attributes(route)) == best_attributes);
         let is_comparable =
             |left: &Candidate, right: &Candidate| form != OverlayForm::Med || left.path.first() == right.path.first();
         let minimal = tied
@@ -392,7 +504,8 @@ impl Solver<'_> {
                 neighbor,
             )
         };
-        minimal.min_by_key(get_rank).cloned()
+        let get_distance = |route: &&Candidate| (get_rank(route).0, get_rank(route).1);
+        minimal.sorted_by_key(get_rank).min_set_by_key(get_distance).into_iter().cloned().collect()
     }
 
     /// Returns the route of `router` if it is external: its own, or else the shortest that it is sent.
@@ -405,41 +518,69 @@ impl Solver<'_> {
         let network = self.network;
         (network.is_router_live(router) && !is_internal(network, router)).then_some(())?;
         if network.get_originations(destination).iter().any(|origination| origination.router == router) {
-            return Some(BgpRoute { exit: router, arcs: Vec::new() });
+            return Some(BgpRoute { exit: router, arcs: Vec::new(), is_discard: false, distance: 0 });
         }
-        let offers = network.get_incoming_arcs(router).iter().filter(|&&arc| network.is_arc_up(arc));
-        let offers =
-            offers.filter_map(|&arc| Some((selections[network.get_sender(arc).index()].as_ref()?.path.len(), arc)));
-        Some(BgpRoute { exit: router, arcs: vec![offers.min_by_key(|&(length, _)| length)?.1] })
+        let is_customer = |arc| network.get_link_attribute(arc, "relation") == Some("customer");
+        let find_offer = |&arc: &ArcId| {
+            let (sender, has_hierarchy) = (network.get_sender(arc), self.case.options.hierarchy != HierarchyForm::None);
+            let route = selections[sender.index()].as_ref().filter(|_| network.is_arc_up(arc))?;
+            let is_valley = has_hierarchy && !is_customer(arc.reverse()) && !route.entry.is_none_or(is_customer);
+            let is_suppressed = self.is_suppressed
+                && (network.get_router_name(sender), &*network.get_prefix(destination).to_string())
+                    == ("r1", CONDITIONAL_PREFIX);
+            (!is_valley && !is_suppressed).then_some((route.path.len(), arc))
+        };
+        let offers = network.get_incoming_arcs(router).iter().filter_map(find_offer).min_set_by_key(|offer| offer.0);
+        let arcs = self.select_arcs(offers.into_iter().map(|offer| offer.1));
+        (!arcs.is_empty()).then_some(BgpRoute { exit: router, arcs, is_discard: false, distance: 0 })
     }
 
-    fn resolve_route(&self, router: RouterId, &Candidate { exit, entry, .. }: &Candidate) -> BgpRoute {
-        let network = self.network;
-        let get_distance = |source: RouterId| self.distances[source.index()][exit.index()];
-        let is_shortest = |arc: &ArcId| {
-            let parts = read_cost(network, *arc, self.case.metric_column).zip(get_distance(network.get_sender(*arc)));
-            parts.map(|(cost, rest)| cost + rest) == get_distance(router)
+    /// `best` is the result of [`Self::list_best`].
+    fn resolve_route(&self, router: RouterId, destination: DestinationId, best: &[Candidate]) -> BgpRoute {
+        let (network, options, Candidate { exit, entry, path, .. }) = (self.network, self.case.options, &best[0]);
+        let list_arcs = |route: &Candidate| {
+            let get_distance = |source: RouterId| self.distances[source.index()][route.exit.index()];
+            let is_shortest = |arc: &ArcId| {
+                let parts = read_cost(network, *arc, options.metric_column).zip(get_distance(network.get_sender(*arc)));
+                parts.map(|(cost, rest)| cost + rest) == get_distance(router)
+            };
+            let arcs = network.get_incoming_arcs(router).iter().copied().filter(is_shortest);
+            route.entry.filter(|_| route.exit == router).into_iter().chain(arcs).collect_vec()
         };
-        let arcs: BTreeSet<_> = network
-            .get_incoming_arcs(router)
-            .iter()
-            .copied()
-            .filter(is_shortest)
-            .map(|arc| (network.get_sender(arc), arc))
-            .collect();
-        let first_sender = arcs.first().map(|entry| entry.0);
-        let arcs = arcs.into_iter().filter(|entry| Some(entry.0) == first_sender).map(|entry| entry.1);
-        BgpRoute { exit, arcs: if router == exit { entry.into_iter().collect() } else { arcs.collect() } }
+        let is_originated = *exit == router && entry.is_none();
+        let used = if is_originated {
+            &[]
+        } else if options.max_link_count.is_some() {
+            best
+        } else {
+            &best[..1]
+        };
+        let distance = self.distances[router.index()][exit.index()].expect("the session is up");
+        let is_discard = options.rule_distance.is_some_and(|max| match network.get_router_name(router) {
+            "r2" => path.contains(&64512),
+            "r0" => distance > max,
+            _ => is_originated && self.is_aggregate(router, destination),
+        });
+        BgpRoute { exit: *exit, arcs: self.select_arcs(used.iter().flat_map(list_arcs)), is_discard, distance }
     }
 }
 
-/// Returns the routers that the packets of `router` visit under `routes`, up to the first that repeats or has no next hop.
-pub fn follow_bgp_routes(network: &Network, routes: &[Option<BgpRoute>], router: RouterId) -> Vec<RouterId> {
-    let mut path = vec![router];
-    while path.iter().all_unique()
-        && let Some(&arc) = routes[path[path.len() - 1].index()].as_ref().and_then(|route| route.arcs.first())
-    {
-        path.push(network.get_sender(arc));
+/// Returns the next hops of each router under `routes`, one for each link.
+pub fn list_next_hops(network: &Network, routes: &[Option<BgpRoute>]) -> Vec<Vec<RouterId>> {
+    let list_senders = |route: &Option<BgpRoute>| {
+        let arcs = route.iter().filter(|route| !route.is_discard).flat_map(|route| &route.arcs);
+        arcs.map(|&arc| network.get_sender(arc)).collect()
+    };
+    routes.iter().map(list_senders).collect()
+}
+
+/// Returns the routers that the packets of `router` can reach over one or more of `next_hops`.
+pub fn list_reached_routers(next_hops: &[Vec<RouterId>], router: RouterId) -> BTreeSet<RouterId> {
+    let (mut reached, mut pending) = (BTreeSet::new(), next_hops[router.index()].clone());
+    while let Some(router) = pending.pop() {
+        if reached.insert(router) {
+            pending.extend(&next_hops[router.index()]);
+        }
     }
-    path
+    reached
 }

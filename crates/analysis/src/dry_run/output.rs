@@ -167,7 +167,8 @@ impl DryRunOutput {
             let is_allowed = comparison.exemptions.allows_all(FindingKind::Assertion);
             findings.extend(list_claim_findings(&claims, is_allowed).map(|finding| (phase, finding)));
             let comparison = comparison.finish(assertions, network);
-            let has_loss = comparison.findings.iter().any(|finding| finding.subject.get_kind() == FindingKind::Loss);
+            let is_loss = |kind| matches!(kind, FindingKind::Loss | FindingKind::Discard | FindingKind::Loop);
+            let has_loss = comparison.findings.iter().any(|finding| is_loss(finding.subject.get_kind()));
             findings.extend(comparison.findings.into_iter().map(|finding| (phase, finding)));
             reassignments.push((phase, comparison.reassignment));
             let set_phase = |result: AssertionResult| AssertionResult { phase: result.phase.and(phase), ..result };

@@ -5,7 +5,7 @@ use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_analysis::*;
 use metaroute_network::{Network, RouterId};
-use metaroute_testing::{OverlayCase, follow_bgp_routes, for_each_seed};
+use metaroute_testing::{OverlayCase, for_each_seed, list_next_hops, list_reached_routers};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -26,20 +26,29 @@ fn list_outcomes(case: &OverlayCase, network: &Network) -> BTreeMap<(IpNet, Stri
     for destination in network.list_destinations() {
         let (routes, matches) = (case.solve_bgp(network, destination), case.solve_forwarding(network, destination));
         let has_name = |router, names: &[&str]| names.contains(&network.get_router_name(router));
+        let has_route = |router: &RouterId| routes[router.index()].is_some();
+        let mut next_hops = list_next_hops(network, &matches);
+        let reached = network.list_routers().map(|router| list_reached_routers(&next_hops, router)).collect_vec();
+        let on_cycles = network.list_routers().filter(|router| reached[router.index()].contains(router)).collect_vec();
+        // Packets are followed up to the first router on a loop, or between two.
+        let is_on_loop = |router: &RouterId| {
+            on_cycles.iter().any(|other| reached[other.index()].contains(router))
+                && on_cycles.iter().any(|other| reached[router.index()].contains(other))
+        };
+        network.list_routers().filter(is_on_loop).for_each(|router| next_hops[router.index()].clear());
+        let has_next_hop = |router: &RouterId| !next_hops[router.index()].is_empty();
         for router in network.list_routers().filter(|&id| network.is_router_live(id)) {
-            let mut path = follow_bgp_routes(network, &matches, router);
-            let (endpoint, is_looping) = (path[path.len() - 1], !path.iter().all_unique());
-            let is_originated = !is_looping && matches[endpoint.index()].is_some();
-            let has_route = |router: &RouterId| routes[router.index()].is_some();
-            let is_detour =
-                path.iter().skip_while(|id| !has_route(id)).any(|id| !has_route(id) && matches[id.index()].is_some());
-            // A loop is followed up to its first router.
-            path.truncate(path.iter().position(|&other| other == endpoint).unwrap() + 1);
+            let later = list_reached_routers(&next_hops, router);
+            let ends = later.iter().copied().chain([router]).filter(|id| !has_next_hop(id)).collect_vec();
+            let is_matched = |end: &RouterId| !is_on_loop(end) && matches[end.index()].is_some();
+            let is_discard = |end: &RouterId| matches[end.index()].as_ref().is_some_and(|route| route.is_discard);
             let violations = [
-                !(is_originated && has_route(&endpoint)),
-                is_originated && !has_name(endpoint, &["x0", "r0", "r1", "r2"]),
-                path.iter().skip(1).rev().skip(1).any(|&router| has_name(router, &["r1"])),
+                !ends.iter().all(|end| is_matched(end) && has_route(end) && !is_discard(end)),
+                ends.iter().any(|end| is_matched(end) && !has_name(*end, &["x0", "r0", "r1", "r2"])),
+                later.iter().any(|other| has_name(*other, &["r1"]) && has_next_hop(other)),
             ];
+            let is_looping = ends.iter().any(is_on_loop);
+            let is_detour = has_route(&router) && later.iter().any(|id| !has_route(id) && has_next_hop(id));
             let key = (network.get_prefix(destination), network.get_router_name(router).to_owned());
             outcomes.insert(key, Outcome { violations, is_looping, is_detour });
         }
@@ -72,9 +81,10 @@ fn verdict_counts_the_packets_that_a_change_drops_loops_or_sends_along_covering_
         let count_findings = |kind| {
             report.findings.iter().filter(|finding| finding.kind == kind).map(|finding| finding.count).sum::<u64>()
         };
-        // A router that has also lost its route counts as a loss.
+        // A router that has also lost its route counts as a loss. One that delivered on only some branches may count too.
         let found_count = count_findings(FindingKind::Loop);
-        assert!((found_count..=found_count + count_findings(FindingKind::Loss)).contains(&expected_count));
+        assert!(expected_count <= found_count + count_findings(FindingKind::Loss));
+        assert!(found_count <= expected_count || case.policy.program.multipath.is_some());
         let has_loop = outcomes.values().any(|outcome| outcome.is_looping);
         assert_eq!(report.warnings.iter().any(|warning| warning.contains("forwarding loop")), has_loop);
         loop_count += found_count;

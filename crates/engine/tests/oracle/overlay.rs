@@ -6,27 +6,34 @@ use std::sync::Arc;
 use itertools::Itertools;
 use metaroute_engine::{ClassId, Failure, FailureSweeper, Selection, ShardId, Simulation};
 use metaroute_network::DestinationId;
-use metaroute_testing::{Oracle, OverlayCase, follow_bgp_routes, for_each_seed, list_pairs};
+use metaroute_testing::{Oracle, OverlayCase, for_each_seed, list_next_hops, list_pairs, list_reached_routers};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use crate::shard_driver::ShardDriver;
 use crate::{apply_model, converge_simulation, create_model, derive_model};
 
-/// Returns the number of routers whose packets loop, and of those whose packets reach a router without the route.
+/// Returns the number of routers on a loop, and of those whose packets reach a router without the route.
 fn assert_packet_paths(case: &OverlayCase, simulation: &Simulation, destination: DestinationId) -> [usize; 2] {
     let (network, routes) = (&case.network, case.solve_bgp(&case.network, destination));
+    let next_hops = list_next_hops(network, &routes);
     let (table, mut counts) = (simulation.find_table(destination).unwrap(), [0; 2]);
     for router in network.list_routers() {
         let context = format!("{} {}", network.get_router_name(router), network.get_prefix(destination));
         assert_eq!(table.get_selection(router) != Selection::Prohibited, routes[router.index()].is_some(), "{context}");
         let Some(route) = &routes[router.index()] else { continue };
         let selected = if let Selection::Learned(arc) = table.get_selection(router) { Some(arc) } else { None };
-        assert_eq!(selected.into_iter().chain(table.list_ties_at(router)).collect_vec(), route.arcs, "{context}");
-        assert_eq!(simulation.get_fib_entry(router, destination).list_arcs().next(), selected, "{context}");
-        let path = follow_bgp_routes(network, &routes, router);
-        let failures = [!path.iter().all_unique(), routes[path[path.len() - 1].index()].is_none()];
-        assert!(failures == [false; 2] || path.iter().any(|router| table.deflections().contains(router)), "{context}");
+        let max_link_count = case.policy.program.multipath.map(|multipath| multipath.max_link_count);
+        let arcs = selected.into_iter().chain(table.list_ties_at(router)).take(max_link_count.unwrap_or(usize::MAX));
+        assert_eq!((&arcs.collect_vec(), table.is_discarding(router)), (&route.arcs, route.is_discard), "{context}");
+        let used_arcs = route.arcs.iter().copied().filter(|_| !route.is_discard).take(max_link_count.unwrap_or(1));
+        assert!(simulation.get_fib_entry(router, destination).list_arcs().eq(used_arcs), "{context}");
+        let reached = list_reached_routers(&next_hops, router);
+        let failures = [reached.contains(&router), reached.iter().any(|other| routes[other.index()].is_none())];
+        assert!(
+            failures == [false; 2] || reached.iter().any(|router| table.deflections().contains(router)),
+            "{context}"
+        );
         counts = [0, 1].map(|index| counts[index] + usize::from(failures[index]));
     }
     counts

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use metaroute_engine::{Plane, ShardId};
 use metaroute_network::NetworkFiles;
 use metaroute_policy::{Sources, compile};
 use metaroute_testing::{RandomCase, for_each_seed, list_pairs};
 use rand::Rng;
 
-use crate::{apply_model, assert_stable_state, converge_simulation, derive_model};
+use crate::shard_driver::ShardDriver;
+use crate::{apply_model, assert_stable_state, converge_simulation, create_model, derive_model};
 
 #[test]
 fn route_rules_match_the_oracle_after_events_and_policy_changes() {
@@ -48,6 +50,43 @@ fn route_rules_match_the_oracle_after_events_and_policy_changes() {
     });
     println!("{discard_count} discards, {flip_count} flips, {suppressed_aggregate_count} suppressed aggregates");
     assert!(discard_count > 1_000 && flip_count > 100 && suppressed_aggregate_count > 50);
+}
+
+/// Each plane loses other connections, and has the routes of the network without those.
+#[test]
+fn aggregate_follows_the_contributors_of_other_planes() {
+    let mut separated_count = 0;
+    for_each_seed(100, |seed| {
+        let mut case = RandomCase::new(seed);
+        case.add_route_rules();
+        let model = create_model(&case.policy, &case.network);
+        let create_driver = |index| {
+            let mut driver = ShardDriver::new(model.clone(), Arc::default(), 3);
+            driver.plane = Plane { index, count: 2 };
+            driver.place_routers_by_name();
+            driver
+        };
+        let mut drivers = [0, 1].map(create_driver);
+        for step in 0..4 {
+            let model = Arc::new(model.derive(case.policy.clone(), case.network.clone()).unwrap());
+            for driver in &mut drivers {
+                let is_cut = step > 0 && case.rng.random();
+                driver.cuts = [1, 2].map(|peer| [0, peer].map(ShardId)).into_iter().filter(|_| is_cut).collect();
+                driver.model = model.clone();
+                driver.assert_convergence(&mut case.rng);
+            }
+            case.apply_random_events();
+        }
+        let [first, second] = drivers.map(|driver| driver.plane.list_destinations(&case.network));
+        let aggregates = case.policy.program.list_dependencies().filter(|(_, rule)| rule.kind.is_aggregate());
+        for ((_, rule), [own, others]) in itertools::iproduct!(aggregates, [[&first, &second], [&second, &first]]) {
+            let has_aggregate = own.iter().any(|&id| rule.kind.controlled_prefixes() == [case.network.get_prefix(id)]);
+            separated_count += usize::from(
+                has_aggregate && others.iter().any(|&id| rule.kind.watches_prefix(&case.network.get_prefix(id))),
+            );
+        }
+    });
+    assert!(separated_count > 5, "{separated_count}");
 }
 
 /// A refreshed list keeps its slot, so the rules that read it have the same terms in both versions.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::{Itertools, iproduct};
 use metaroute_engine::{
-    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, OpenGroup, RepairCosts, Shard, ShardAudit, ShardId,
-    ShardPlan, ShardRun, ShardSetup, Totals, Workload,
+    Checkpoint, CheckpointId, InitialState, MissingSessions, Model, OpenGroup, Plane, RepairCosts, Shard, ShardAudit,
+    ShardId, ShardPlan, ShardRun, ShardSetup, Totals, Workload,
 };
 use metaroute_network::RouterId;
 use metaroute_testing::{Oracle, TestRng};
@@ -27,6 +27,7 @@ pub(crate) struct WorkerState {
 pub(crate) struct ShardDriver {
     pub(crate) model: Arc<Model>,
     pub(crate) owners: Arc<[ShardId]>,
+    pub(crate) plane: Plane,
     /// `None` for a worker that has restarted.
     pub(crate) shards: Vec<Option<WorkerState>>,
     /// Pairs of workers that have no connection, in either order.
@@ -49,6 +50,7 @@ impl ShardDriver {
         Self {
             model,
             owners,
+            plane: Plane::WHOLE,
             shards,
             cuts: HashSet::new(),
             group_count: 0,
@@ -104,8 +106,9 @@ impl ShardDriver {
 
     /// Returns the plan of `worker`, and its base if that is a stable state with the same sessions.
     fn plan_run(&mut self, worker: ShardId, missing_sessions: &MissingSessions) -> (ShardPlan, Option<CheckpointId>) {
-        let (model, owners) = (&self.model, &self.owners);
-        let create_setup = |previous: Option<&_>| Arc::new(ShardSetup::new(model.clone(), owners, worker, previous));
+        let (model, owners, plane) = (&self.model, &self.owners, self.plane);
+        let create_setup =
+            |previous: Option<&_>| Arc::new(ShardSetup::in_plane(model.clone(), (plane, owners), worker, previous));
         let create_state = || WorkerState {
             model: model.clone(),
             setup: create_setup(None),
@@ -261,18 +264,22 @@ impl ShardDriver {
         let oracle = Oracle::solve_subgraph(&self.model.policy().program, network, |arc| {
             self.is_connected(get_owner(network.get_receiver(arc)), get_owner(network.get_sender(arc)))
         });
-        oracle.assert_selections(|router, destination| {
-            self.get_shard(get_owner(router)).unwrap().get_selection(router, destination)
+        let destinations = self.plane.list_destinations(network);
+        oracle.assert_selections(|router, destination| match destinations.binary_search(&destination) {
+            Ok(_) => self.get_shard(get_owner(router)).unwrap().get_selection(router, destination),
+            Err(_) => oracle.get_selection(router, destination),
         });
-        if self.model.multipath().is_some() || self.model.may_discard() {
-            let destinations = Vec::from_iter(network.list_destinations());
+        if self.model.multipath().is_some() || self.model.may_discard() || network.has_sessions_file() {
             for (router, expected) in network.list_routers().zip(oracle.list_fib_entries(&self.model.policy().program))
             {
                 let shard = self.get_shard(get_owner(router)).unwrap();
+                let expected = destinations.iter().map(|id| expected[id.index()].clone()).collect_vec();
                 assert_eq!(shard.list_fib_entries(&[router], &destinations), [expected]);
             }
         }
-        oracle.assert_totals(&totals);
+        if self.plane == Plane::WHOLE {
+            oracle.assert_totals(&totals);
+        }
         totals
     }
 }

@@ -82,7 +82,7 @@ fn bird_agrees_on_random_route_maps() {
 #[test]
 fn bird_agrees_on_a_hierarchy() {
     let (rng, directory) = (&mut create_rng(0), TempDir::new().unwrap());
-    let [source, _] = metaroute_testing::generate_hierarchy_policies(rng);
+    let [source, _] = metaroute_testing::generate_hierarchy_policies(rng, false);
     let files = metaroute_testing::generate_hierarchy_network(rng, 10);
     metaroute_network::write_files(directory.path(), files.list_files()).unwrap();
     assert!(!can_run_bird() || compare_if_exported(&write_file(&directory, "random.mr", source), directory.path()));

@@ -121,7 +121,7 @@ fn overlay_follows_events_and_merged_sessions_and_refuses_unsafe_reflectors() {
     let files = metaroute_network::NetworkFiles::read(&example).unwrap();
     metaroute_network::write_files(network.path(), files.list_files()).unwrap();
     let sources = TempDir::new().unwrap();
-    for name in ["edge.mr", "full-mesh.mr", "reflectors.mr", "transit-networks.txt"] {
+    for name in ["complete.mr", "edge.mr", "full-mesh.mr", "reflectors.mr", "transit-networks.txt"] {
         fs::copy(example.join(name), sources.path().join(name)).unwrap();
     }
     let policy = sources.path().join("reflectors.mr");
@@ -154,13 +154,23 @@ fn overlay_follows_events_and_merged_sessions_and_refuses_unsafe_reflectors() {
     copies.iter().for_each(|copy| _ = cluster.run_json(0, &[&"network", &"update", &copy.path().join("network")]));
     assert_ne!(wait_for_simulated_routes(&cluster, &policy), first_digest);
 
+    // west-edge then has no reflector, and the aggregate no contributor.
+    let complete = sources.path().join("complete.mr");
+    cluster.run_json(0, &[&"rollout", &complete, &"--allow=loss", &"--allow=discard"]);
+    wait_for_simulated_routes(&cluster, &complete);
+    let events = write_file(&sources, "events.txt", "router-crash west-core2\nlink-down east-edge cedar");
+    let expected = run_json(0, &[&"simulate", &complete, &"--network", &cluster.network.path(), &"--events", &events]);
+    let injected = cluster.run_json(0, &[&"inject", &events]);
+    assert_eq!(summarize_phase(&injected["phases"][0]), summarize_phase(&expected["phases"][1]));
+    cluster.run_json(0, &[&"inject", &"--reset"]);
+
     let mesh = sources.path().join("full-mesh.mr");
     fs::remove_file(cluster.network.path().join("sessions.csv")).unwrap();
     let latest = copies[0].path();
     cluster.run_json(0, &[&"pull", &"--out", &latest]);
     fs::remove_file(latest.join("network/sessions.csv")).unwrap();
     cluster.run_json(0, &[&"network", &"update", &latest.join("network")]);
-    cluster.run_json(0, &[&"rollout", &mesh]);
+    cluster.run_json(0, &[&"rollout", &mesh, &"--allow=loss"]);
     wait_for_simulated_routes(&cluster, &mesh);
 }
 

@@ -116,7 +116,7 @@ fn assert_round_trip(policy: &Path, files: &NetworkFiles) {
 #[test]
 fn import_of_an_export_has_the_same_routes() {
     for_each_seed(12, |seed| {
-        let (directory, case) = (TempDir::new().unwrap(), OverlayCase::new(seed));
+        let (directory, case) = (TempDir::new().unwrap(), OverlayCase::new_exportable(seed));
         assert_round_trip(&write_overlay_policy(&case, directory.path()), &case.files);
         let (policy, files) = create_route_map_case(seed, directory.path());
         assert_round_trip(&policy, &files);

@@ -33,7 +33,7 @@ fn frr_agrees_on_the_carrier_example() {
 #[test]
 fn frr_agrees_on_random_overlays_before_and_after_failures() {
     for_each_seed(if can_run_frr() { 4 } else { 0 }, |seed| {
-        let (mut case, directory) = (OverlayCase::new(seed), TempDir::new().unwrap());
+        let (mut case, directory) = (OverlayCase::new_exportable(seed), TempDir::new().unwrap());
         let mut comparison = Comparison::start(&write_overlay_policy(&case, directory.path()), &case.files);
         comparison.assert_agreement();
         let network = comparison.network.clone();
@@ -104,7 +104,7 @@ fn policy_that_bgp_cannot_express_is_refused_with_its_component() {
     write_file(&directory, "transit-networks.txt", read_file("transit-networks.txt"));
     let files = NetworkFiles::read(&example).unwrap();
     for (old, new, message) in [
-        ("lex(preference, path,", "lex(path, preference,", "`preference`, at this position"),
+        ("lex(preference, path,", "lex(preference, med, path,", "`path`, at this position"),
         (" as bgp.local_pref", "", "`preference`, which is no BGP attribute"),
         ("rank = none", "rank = count", "does not rank by communities"),
         ("path, communities)", "path, med, communities)", "`fewest_reflections` after a MED that a neighbor chooses"),

@@ -91,13 +91,14 @@ impl Gadget<'_> {
             as_column.filter(|own| own.scope == Scope::Router).and_then(|own| find_column(Scope::Router, &own.name));
         let neighbors = [(); 2].map(|()| candidates.choose_cells(Scope::Router, End::Router, 0.0, rng));
         let mut origin_cells = candidates.choose_cells(Scope::Origin, End::Router, 0.0, rng);
+        let session_cells = candidates.choose_cells(Scope::Link, End::Router, 0.0, rng);
         for (reflector, exit, distance, neighbor, med) in
             [("hub", "near", 1, 0, 1), ("hub", "middle", 2, 1, 1), ("annex", "far", 4, 0, 0)]
         {
             let name = format!("{exit}-neighbor");
             self.add_client(reflector, exit, distance);
             self.routers.push(create_row(&[&name], &neighbors[neighbor]));
-            self.links.push(create_row(&[exit, &name], &self.link_cells));
+            self.links.push(create_row(&[exit, &name], &session_cells));
             let asn = as_index.map_or((neighbor + 1).to_string(), |index| neighbors[neighbor][index].clone());
             for (column, cell) in [("as_path", asn), ("med", med.to_string())] {
                 find_column(Scope::Origin, column).into_iter().for_each(|index| origin_cells[index].clone_from(&cell));

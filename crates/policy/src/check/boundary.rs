@@ -26,6 +26,8 @@ pub(super) struct Sessions<'a> {
     pub externals: Vec<Term<'a>>,
     pub bindings: BTreeMap<ComponentId, (BgpAttribute, Span)>,
     pub actions: BTreeMap<ComponentId, [Action; 2]>,
+    /// Whether the outline so far has an overlay.
+    pub has_overlay: bool,
     /// The distance of an overlay, which by its definition covers only internal links.
     pub igp: Option<ComponentId>,
     /// The call of `within`, its key and its operand, until its overlay has been checked.
@@ -213,10 +215,9 @@ impl<'a> Checker<'a> {
             return Some(operand);
         }
         let span = self.sessions.externals[0].span();
-        let is_unsupported =
-            |node: &&Algebra| matches!(node.kind, AlgebraKind::Union { .. } | AlgebraKind::Hierarchy { .. });
-        if let Some(node) = operand.list_nodes().into_iter().find(is_unsupported) {
-            let message = format!("a policy with external routers cannot have a `{}`", node.get_constructor());
+        if let Some(node) = operand.list_nodes().into_iter().find(|node| matches!(node.kind, AlgebraKind::Union { .. }))
+        {
+            let message = "a policy with external routers cannot have a `union`";
             return self
                 .report_error(Diagnostic::error(node.span, message).with_related(span, "they are declared here"));
         }

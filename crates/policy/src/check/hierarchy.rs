@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use super::base::Signature;
 use super::outline::{Body, Children, Outline};
 use super::{Checker, Term};
-use crate::hierarchy::{HierarchyLowering, LEVEL_COUNT, PreferenceColumn};
+use crate::hierarchy::{HierarchyLowering, LEVEL_COUNT, LinkRules, PreferenceColumn};
 use crate::limits::MAX_INTEGER;
 use crate::syntax::ast::{Call, ExprKind};
 use crate::{
-    Action, Algebra, AlgebraKind, Attribute, AttributeId, AttributeSource, Component, ComponentKind, Diagnostic,
-    Domain, Hierarchy, Operand, Operation, Preference, Relation, Scope, Value,
+    Action, Algebra, AlgebraKind, Attribute, AttributeId, AttributeSource, Component, ComponentKind, Condition,
+    Diagnostic, Direction, Domain, Hierarchy, Operand, Operation, Preference, Relation, Scope, Span, Value,
 };
 
 impl<'a> Checker<'a> {
@@ -29,10 +29,19 @@ impl<'a> Checker<'a> {
         )?;
         let (child, class) = (self.outline_algebra(algebra), self.signatures.len());
         self.push_signature(term, call, Signature::from_generated_number("hierarchy class", 1, span))?;
+        let is_single_as = self.sessions.has_overlay;
+        if is_single_as {
+            self.signatures[level] = Signature::from_generated_number("hierarchy level", 0, span);
+            self.signatures[class] = Signature::from_generated_flag("hierarchy class", span);
+        }
         let level_attributes = [("height", 0), ("depth", LEVEL_COUNT)].map(|(name, min)| {
             let domain = Domain::Integer { min, max: min + LEVEL_COUNT - 1 };
             // Versions compare attributes by name, and equal names must have equal values in one network.
-            let name = format!("{name} by {}", self.program.attributes[as_attribute].name);
+            let name = format!(
+                "{name} {} {}",
+                if is_single_as { "in one" } else { "by" },
+                self.program.attributes[as_attribute].name
+            );
             let attribute = Attribute { name, domain, ..Attribute::from_router_name(span) };
             self.program.attributes.push(attribute);
             self.program.attributes.len() - 1
@@ -46,6 +55,7 @@ impl<'a> Checker<'a> {
             level_attributes,
             level,
             class,
+            is_single_as,
         };
         Some((Body::Hierarchy(lowering), vec![child]))
     }
@@ -94,42 +104,84 @@ impl<'a> Checker<'a> {
                 Diagnostic::error(preference.span, message).with_related(lowering.span, "required here"),
             );
         }
-        let mut link_columns = BTreeSet::new();
         let origin_columns = self.check_own_preferences(&preference.originate, lowering.customers_above)?;
-        let ([level_rules, class_rules], denials) =
-            lowering.build_rules(&preference.extend, &origin_columns, &mut link_columns);
-        let columns = link_columns.into_iter().map(|(operand, relation)| (operand, Some(relation)));
-        let name_column = |(operand, relation): (Operand, _)| {
+        let mut internal = lowering.build_link_rules(&preference.extend, false);
+        if lowering.is_single_as {
+            let keep = Action::Apply(Operation::Keep, lowering.span);
+            (internal.actions, internal.denials) = ([keep.clone(), keep], Vec::new());
+        }
+        let received_columns = self.add_session_rules(&lowering, preference.span)?;
+        let columns =
+            [(&internal.columns, false), (&received_columns, true)].into_iter().flat_map(|(columns, is_received)| {
+                columns.iter().map(move |&(operand, relation)| (operand, Some(relation), is_received))
+            });
+        let name_column = |(operand, relation, is_received): (Operand, _, _)| {
             let Attribute { scope, name, .. } = &self.program.attributes[operand.get_attribute()?];
-            Some(PreferenceColumn {
-                scope: *scope,
-                name: name.clone(),
-                is_of_neighbor: matches!(operand, Operand::Neighbor(_)),
-                relation,
-            })
+            let is_of_neighbor = matches!(operand, Operand::Neighbor(_));
+            Some(PreferenceColumn { scope: *scope, name: name.clone(), is_of_neighbor, relation, is_received })
         };
         let hierarchy = Hierarchy {
             as_column: self.program.attributes[lowering.as_attribute].name.clone(),
             customers_above: lowering.customers_above,
+            is_single_as: lowering.is_single_as,
             preference_columns: columns
-                .chain(origin_columns.into_iter().map(|operand| (operand, None)))
+                .chain(origin_columns.iter().map(|&operand| (operand, None, false)))
                 .filter_map(name_column)
                 .collect(),
         };
         for (id, is_height) in lowering.level_attributes.into_iter().zip([true, false]) {
-            self.program.attributes[id].source = AttributeSource::Level { hierarchy: hierarchy.clone(), is_height };
+            self.program.attributes[id].source = AttributeSource::Level {
+                hierarchy: hierarchy.clone(),
+                is_height,
+                is_external: Condition::Constant(false),
+            };
         }
-        let [level, class] =
-            [(lowering.level, level_rules), (lowering.class, class_rules)].map(|(id, [originate, extend])| {
-                Some(Algebra::from_generated(id, self.signatures[id].to_component(originate, extend)?))
-            });
+        let originations = lowering.build_originations(&origin_columns);
+        let [level, class] = [(0, lowering.level), (1, lowering.class)].map(|(index, id)| {
+            let (originate, extend) = (originations[index].clone(), internal.actions[index].clone());
+            Some(Algebra::from_generated(id, self.signatures[id].to_component(originate, extend)?))
+        });
         Some(Algebra {
-            kind: AlgebraKind::Hierarchy { hierarchy, denials: denials.into() },
+            kind: AlgebraKind::Hierarchy { hierarchy, denials: internal.denials.into() },
             name: outline.name,
             span: outline.term.span(),
             components: outline.components,
             children: vec![level?, child, class?],
         })
+    }
+
+    /// Adds the rules for sessions with external routers, if the policy has any. Returns the columns that `receive` assigns.
+    fn add_session_rules(
+        &mut self,
+        lowering: &HierarchyLowering,
+        preference_span: Span,
+    ) -> Option<BTreeSet<(Operand, Relation)>> {
+        let Some([receive, _]) = self.sessions.actions.get(&(lowering.level + 1)) else { return Some(BTreeSet::new()) };
+        let LinkRules { actions, denials, columns, deviating_relation } = lowering.build_link_rules(receive, true);
+        // Without an overlay, the prover rejects a preference in the wrong band.
+        if let Some(relation) = deviating_relation.filter(|_| lowering.is_single_as) {
+            let band = if relation == Relation::Customer { "at most" } else { "above" };
+            let message = format!(
+                "`receive` can give the route of a {} a preference that is {band} {}",
+                relation.as_str(),
+                lowering.customers_above
+            );
+            let note =
+                "this AS settles, but together with neighbors that react it can have two stable states (RFC 4264)";
+            let diagnostic =
+                Diagnostic::warning(preference_span, message).with_related(lowering.span, "the bands are set here");
+            self.sessions.warnings.push(diagnostic.with_note(note));
+        }
+        for (id, receive) in [lowering.level, lowering.class].into_iter().zip(actions) {
+            // An external router does not rank what it is sent by these.
+            let reset = self.signatures[id]
+                .to_component(Action::create_keep(), Action::create_keep())?
+                .build_reset(lowering.span);
+            self.sessions.actions.insert(id, [receive, reset]);
+        }
+        self.sessions.denials.extend(denials.into_iter().map(|denial| (Direction::Receive, denial)));
+        self.sessions.denials.push((Direction::Send, lowering.build_send_denial(deviating_relation.is_none())));
+        Some(columns)
     }
 
     /// Returns the operands that `originate` assigns. Each constant must be in the upper band.

@@ -238,8 +238,8 @@ impl<'a> Checker<'a> {
         let algebra = self.complete_algebra(outline)?;
         ["hierarchy", "multipath"].into_iter().try_for_each(|name| self.check_unique_position(&algebra, name))?;
         self.check_overlay_position(&algebra)?;
-        self.check_dependencies(&algebra)?;
         let algebra = self.add_boundary(algebra)?;
+        self.check_dependencies(&algebra)?;
         self.record_external_routers(&algebra);
         self.append_ends(algebra)
     }

@@ -15,8 +15,10 @@ impl<'a> Checker<'a> {
             Some(weight) => Some(self.check_weight_attribute(weight)?),
             None => None,
         };
-        let child = self.outline_algebra(algebra);
-        let multipath = Multipath { component_count: self.signatures.len(), max_link_count, weight };
+        let (start, child) = (self.signatures.len(), self.outline_algebra(algebra));
+        // The components of an overlay after its distance only break ties.
+        let component_count = self.sessions.igp.filter(|&id| id >= start).map_or(self.signatures.len(), |id| id + 1);
+        let multipath = Multipath { component_count, max_link_count, weight };
         Some((Body::Multipath(multipath), vec![child]))
     }
 

@@ -31,6 +31,7 @@ impl<'a> Checker<'a> {
         }
         let ranks_reflections_first =
             self.check_option(arguments[4], [("nearest_exit", false), ("fewest_reflections", true)])?;
+        self.sessions.has_overlay = true;
         let (span, outer) = (term.locate_span(call.callee.span), self.outline_algebra(arguments[0]?));
         // The prover rejects this, and then the network of the counterexample has reflectors.
         let is_unsafe = self.sessions.within.is_some() && !requires_full_mesh;
@@ -41,6 +42,7 @@ impl<'a> Checker<'a> {
         let (sessions, max_count) =
             (self.signatures.len(), if ranks_reflections_first { MAX_SESSION_COUNT } else { 1 });
         self.push_signature(term, call, Signature::from_counter("ibgp", max_count, span))?;
+        self.sessions.igp = Some(self.signatures.len());
         let igp = self.outline_algebra(arguments[1]?);
         self.push_signature(term, call, Signature::from_generated_number(EXIT_NAME, MAX_EXIT, span))?;
         if !ranks_reflections_first {
@@ -117,9 +119,12 @@ impl<'a> Checker<'a> {
 
     pub(super) fn complete_overlay(&mut self, outline: Outline<'a>, arguments: OverlayOutline) -> Option<Algebra> {
         let OverlayOutline { rules, requires_full_mesh } = arguments;
-        self.sessions.igp = Some(rules.sessions + 1);
         let mut children = self.check_each(outline.children, |checker, child| checker.complete_algebra(child?))?;
         let (igp, outer) = (children.pop()?, children.pop()?);
+        if let Some((_, node)) = outer.find_multipath().or(igp.find_multipath()) {
+            let diagnostic = Diagnostic::error(node.span, "`multipath` cannot be within an `overlay`");
+            return self.report_error(diagnostic.with_help("write `multipath(overlay(...), max = N)`"));
+        }
         let (metric, is_kept) = (self.check_igp(&igp), self.require_kept_routes(&outer, rules.span));
         let within = self.complete_within(&outer, rules);
         let overlay = Overlay {
@@ -191,7 +196,7 @@ impl<'a> Checker<'a> {
                 })
             }
             AlgebraKind::Filter { denials } => denials.first().map(|denial| denial.span),
-            AlgebraKind::Lex | AlgebraKind::Within => None,
+            AlgebraKind::Lex | AlgebraKind::Within | AlgebraKind::Hierarchy { .. } => None,
             _ => Some(node.span),
         };
         let Some(span) = outer.list_nodes().into_iter().find_map(find_culprit) else { return Some(()) };
@@ -201,36 +206,46 @@ impl<'a> Checker<'a> {
     fn report_changed_route(&mut self, span: Span, overlay_span: Span) -> Option<()> {
         let diagnostic = Diagnostic::error(span, "this can change or drop a route between internal routers")
             .with_related(overlay_span, "an overlay requires `extend keep`")
-            .with_help("use only `lex`, `filter` and `route_map`, with `receive` and `send` rules");
+            .with_help("use only `lex`, `hierarchy`, `filter` and `route_map`, with `receive` and `send` rules");
         self.report_error(diagnostic)
     }
 
-    /// Fails unless an overlay is the whole of `root`, apart from rules for external routers.
+    /// Fails unless an overlay is the whole of `root`, apart from rules for external routers and for forwarding.
     pub(super) fn check_overlay_position(&mut self, root: &Algebra) -> Option<()> {
         if let Some((span, ..)) = self.sessions.within.filter(|_| !self.is_outside_policy) {
             return self.report_error(Diagnostic::error(span, "`within` must be in the first operand of an `overlay`"));
         }
         let Some(AlgebraKind::Overlay(rules)) = root.find_overlay().map(|node| &node.kind) else { return Some(()) };
         let mut node = root;
-        while let AlgebraKind::Filter { denials } = &node.kind {
-            denials.first().map_or(Some(()), |denial| self.report_changed_route(denial.span, rules.span))?;
-            node = &node.children[0];
+        loop {
+            node = match &node.kind {
+                AlgebraKind::Filter { denials } if let Some(denial) = denials.first() => {
+                    return self.report_changed_route(denial.span, rules.span);
+                }
+                AlgebraKind::Filter { .. } | AlgebraKind::Multipath(_) => &node.children[0],
+                AlgebraKind::Hierarchy { .. } => &node.children[1],
+                _ => break,
+            };
         }
         if matches!(node.kind, AlgebraKind::Overlay(_)) {
             return Some(());
         }
         let diagnostic =
             Diagnostic::error(rules.span, format!("an `overlay` cannot be within `{}`", node.get_constructor()));
-        self.report_error(diagnostic.with_help("only `filter` and `route_map` can be around it"))
+        self.report_error(
+            diagnostic.with_help("only `filter`, `route_map`, `hierarchy` and `multipath` can be around it"),
+        )
     }
 
-    /// Tells the overlay of `root`, if it has one, which routers are outside its IGP.
+    /// Tells the overlay and the hierarchy of `root` which routers are external.
     pub(super) fn record_external_routers(&mut self, root: &Algebra) {
-        if let Some(boundary) = root.find_boundary()
-            && let Some((_, id)) = self.program.find_overlay()
-            && let AttributeSource::LinkRole { is_external, .. } = &mut self.program.attributes[id].source
-        {
-            *is_external = boundary.is_session[Direction::Send as usize].clone();
+        let Some(boundary) = root.find_boundary() else { return };
+        for attribute in &mut self.program.attributes {
+            if let AttributeSource::LinkRole { is_external, .. } | AttributeSource::Level { is_external, .. } =
+                &mut attribute.source
+            {
+                *is_external = boundary.is_session[Direction::Send as usize].clone();
+            }
         }
     }
 }

@@ -113,11 +113,18 @@ impl<'a> Checker<'a> {
         self.report_in(rule, Diagnostic::error(rule.with_expression(clause?).span(), message))
     }
 
-    /// Checks the rules of the policy `root` together.
+    /// Checks the rules of the policy `root` together. Under an overlay, it limits `advertise` to sessions with external routers.
     pub(super) fn check_dependencies(&mut self, root: &crate::Algebra) -> Option<()> {
-        if let Some((overlay, &span)) = root.find_overlay().zip(self.route_rules.spans.first()) {
-            let diagnostic = Diagnostic::error(span, "a policy with an `overlay` cannot have this rule");
-            return self.report_error(diagnostic.with_related(overlay.span, "the overlay is here"));
+        if let Some(overlay) = root.find_overlay() {
+            let is_session = root.find_boundary().map(|boundary| Condition::disjoin(boundary.is_session.clone()));
+            for rule in self.route_rules.dependencies.iter_mut().filter(|rule| !rule.dependency.kind.is_aggregate()) {
+                let Some(is_session) = &is_session else {
+                    let message = "with an `overlay`, this rule applies to external routers, but the policy has none";
+                    let diagnostic = Diagnostic::error(rule.span, message);
+                    return self.report_error(diagnostic.with_related(overlay.span, "the overlay is here"));
+                };
+                rule.scope = Condition::conjoin([rule.scope.clone(), is_session.clone()]);
+            }
         }
         self.reject_dependency_cycle()
     }

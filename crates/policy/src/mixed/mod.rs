@@ -4,7 +4,8 @@ mod mapping;
 
 use crate::renumbering::Renumbering;
 use crate::{
-    Action, Attribute, ComponentKind, Condition, Denial, Direction, Operand, Operation, Policy, Program, Value,
+    Action, Attribute, AttributeSource, ComponentKind, Condition, Denial, Direction, Operand, Operation, Policy,
+    Program, Value,
 };
 use itertools::Itertools;
 use mapping::Mapping;
@@ -99,10 +100,15 @@ impl Policy {
 }
 
 /// A column that the versions read as different types stays two attributes.
-fn intern_attribute(attributes: &mut Vec<Attribute>, attribute: Attribute) -> usize {
+fn intern_attribute(attributes: &mut Vec<Attribute>, mut attribute: Attribute) -> usize {
+    // The condition of a level has ids of its own version.
+    if let AttributeSource::Level { is_external, .. } = &mut attribute.source {
+        let own = attributes.iter().find_map(|own| own.source.find_external_condition());
+        *is_external = own.cloned().unwrap_or(Condition::Constant(false));
+    }
     let quoted_symbols = attribute.quoted_symbols.clone();
     // The source of a role has ids of its own version.
-    let is_role = matches!(attribute.source, crate::AttributeSource::LinkRole { .. });
+    let is_role = matches!(attribute.source, AttributeSource::LinkRole { .. });
     let id = intern_item(attributes, attribute, |left, right| {
         [left, right]
             .iter()

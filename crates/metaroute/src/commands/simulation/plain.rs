@@ -20,12 +20,15 @@ pub(super) fn has_rejected_policy(inputs: &Inputs) -> bool {
         || steps.any(|step| matches!(&step.kind, ScriptLineKind::Rollout(sources) if compile(sources).is_ok_and(|policy| !is_accepted(&policy))))
 }
 
-/// Fails if `policy` has a rule that only the engine runs.
-pub(super) fn reject_route_rules(policy: &Policy) -> anyhow::Result<()> {
-    ensure!(
-        policy.program.route_tests.is_empty(),
-        "`discard`, `aggregate` and `advertise` need an accepted policy and `--protocol ordered`"
-    );
+/// Fails if an `aggregate` or `advertise` rule of `policy`, which only the engine runs, concerns a prefix of `network`.
+pub(super) fn reject_dependencies(policy: &Policy, network: &Network) -> anyhow::Result<()> {
+    for (_, rule) in policy.program.list_dependencies() {
+        let is_concerned =
+            |prefix: &&_| rule.kind.watches_prefix(prefix) || rule.kind.controlled_prefixes().contains(prefix);
+        if let Some(prefix) = network.prefixes().iter().find(is_concerned) {
+            bail!("the `aggregate` or `advertise` rule for {prefix} needs an accepted policy and `--protocol ordered`");
+        }
+    }
     Ok(())
 }
 
@@ -33,7 +36,7 @@ pub(super) fn reject_route_rules(policy: &Policy) -> anyhow::Result<()> {
 pub(super) fn converge_policy(policy: Arc<Policy>, network: &Network) -> anyhow::Result<engine::Simulation> {
     let policy = super::input::fit_policy(policy, network, true)?;
     print_policy_warnings(&policy, network);
-    reject_route_rules(&policy)?;
+    reject_dependencies(&policy, network)?;
     let (model, timeout) = (Model::new(policy, network.clone())?, Timeout::default().to_duration());
     let simulation =
         Simulation::converge(model.into(), Options { seed: 0, timeout: Some(timeout) }, &Progress::default());
@@ -67,7 +70,7 @@ pub(super) fn run_phases(
     events.validate(model.network(), &[&model.policy().program], |policy| {
         allows_unsafe || metaroute_prover::is_accepted(policy)
     })?;
-    reject_route_rules(model.policy())?;
+    reject_dependencies(model.policy(), model.network())?;
     let mut scenario = Scenario::new(model.network().clone(), model.compiled_policy().clone(), 1);
     scenario.allows_unsafe = allows_unsafe;
     let converge_model = |model| Simulation::converge(model, options, progress);
@@ -91,7 +94,7 @@ pub(super) fn run_phases(
         }
         let policy = scenario.policy.clone();
         scenario.apply_phase(&events.file, phase)?;
-        reject_route_rules(scenario.policy.load_policy())?;
+        reject_dependencies(scenario.policy.load_policy(), &scenario.network)?;
         let model = Arc::new(Model::build(scenario.policy.clone(), scenario.network.clone(), None)?);
         simulation = run_phase(&scenario, &|| match Arc::ptr_eq(&scenario.policy, &policy) {
             true => simulation.apply_network(model.clone(), progress),
@@ -105,13 +108,20 @@ pub(super) fn run_phases(
         .judge_routes(&routes)?;
     phases.iter_mut().zip(report.phases).for_each(|(phase, judged)| phase.traffic = judged.traffic);
     report.warnings.extend(options.timeout.filter(|_| has_timed_out).map(describe_timeout));
+    // Only converted routes show discards and the IGP's next hops.
+    let needs_tables =
+        simulation.model().may_discard() || simulation.model().bindings().find_session_overlay().is_some();
+    let tables = (needs_tables && simulation.is_converged()).then(|| convert_routes(&simulation)).transpose()?;
     Ok(Outcome {
         report: DryRunReport { phases, refused_rollouts: scenario.refused_rollouts, ..report },
         loads: routes.last().filter(|_| needs_loads && simulation.is_converged()).map(compute_link_loads),
         dispute_wheel: simulation.dispute_wheel().cloned(),
         routes: simulation.is_converged().then(|| FinalRoutes {
             network: scenario.network,
-            get_fib_entry: Box::new(move |router, destination| simulation.get_selection(router, destination).into()),
+            get_fib_entry: Box::new(move |router, destination| match &tables {
+                Some(tables) => tables.get_fib_entry(router, destination),
+                None => simulation.get_selection(router, destination).into(),
+            }),
         }),
     })
 }

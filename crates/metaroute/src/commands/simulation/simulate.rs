@@ -161,10 +161,11 @@ impl Arguments {
         });
         let networks = networks.expect("the scope has run its task");
         let ((policy, base), network, base_network) = (policies?, networks.0?, networks.1?);
+        let policy = fit_policy(policy, &network, self.allow_unsafe)?;
         if self.allow_unsafe && !metaroute_prover::is_accepted(&policy) {
-            plain::reject_route_rules(&policy)?;
+            plain::reject_dependencies(&policy, &network)?;
         }
-        let policy = Arc::new(CompiledPolicy::new(fit_policy(policy, &network, self.allow_unsafe)?));
+        let policy = Arc::new(CompiledPolicy::new(policy));
         let base = (base.is_some() || base_network.is_some()).then(|| BaseVersion {
             policy: base.map_or_else(|| policy.clone(), |base| CompiledPolicy::new(base).into()),
             network: base_network.unwrap_or_else(|| network.clone()),
