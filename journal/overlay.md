@@ -60,8 +60,22 @@ a function of the announcements, `receive` and the IGP's partitions. It is evalu
 evaluator, and prohibits the eliminated arcs; the MED is then cleared, and the rest is a total order. Marking originations instead
 would be simpler, but is wrong if `receive` sets the MED by link, or if a neighbor is attached to two partitions.
 
-Add-path with reflectors does not reduce like this. After the loss of a client's reflectors, the client must keep its own exit while
-the others' routes pass through it, and with two levels, who hears whom is not even transitive. So it is refused.
+## Add-path
+
+With `advertise = all`, what a router hears depends only on the sessions that are up, so BGP settles at once. The difficulty is the
+representation: a table has one route for each router, and a client may select a route that its reflector does not.
+
+| option | result |
+|---|---|
+| Refuse a state in which some router does not hear every exit. | A failure cannot be refused, and the loss of reflectors is what a sweep must show. |
+| Physical links, with a router that has no reflector as a relay. | That router has two routes, the relayed one and its own, and its neighbors, rules and reads need the second. With two levels, hearing is not even transitive. Not built. |
+| Each router originates what it hears. | The audit, `explain` and the shards all assume that an origination has a row. Not built. |
+| A session *replaces* its sender's route by the best that its receiver hears. | Exact in every state, and the reference evaluator already has that hook. But paths no longer lead to the exit, and each class needs the reference evaluator. |
+| **Physical links while each router hears every exit, and replacement otherwise.** | **Chosen.** The usual state has the speed, the paths and the incremental repair of a full mesh. |
+
+The session that really carries the best route cannot always support it: two reflectors may each prefer the other's client, which would be a
+cycle. So any session may, if its sender's route is no worse before the IGP distance. The number of sessions ranks next, so ranks still
+rise along each path. The real carrier always qualifies, because it hears that route too.
 
 ## Composition
 

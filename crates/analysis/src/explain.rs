@@ -307,8 +307,7 @@ impl Routes<'_> {
             return None;
         }
         // The evaluator has the IGP distances and the eliminations of the failed network.
-        let bindings = self.model.bindings();
-        bindings.find_session_overlay().or(bindings.find_eliminating_overlay()).is_none().then_some(())?;
+        self.model.bindings().overlay().is_none_or(|bound| !bound.depends_on_failures()).then_some(())?;
         let outgoing_arcs = arcs.into_group_map_by(|&arc| network.get_sender(arc));
         let (program, mut selections) = (&self.model.policy().program, vec![Selection::Prohibited; routers.len()]);
         let create_offer = |router, arc, weight| Offer {

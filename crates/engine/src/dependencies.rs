@@ -168,7 +168,7 @@ impl Model {
             let simulation = match previous.filter(|previous| previous.classes().destination_count() > 0) {
                 // This runs no protocol, not even to learn a schedule, so the policy may be a rejected one.
                 _ if witnesses.is_empty() => {
-                    let (graph, classes) = (Graph::new_unscheduled(&model), Classes::new(&model, &[]));
+                    let (graph, classes) = (Graph::new_unscheduled(&model), Classes::new_unordered(&model, &[]));
                     Simulation::from_results(model.clone(), graph.into(), classes.into(), Vec::new())
                 }
                 Some(previous) => previous.apply_model(model.clone(), &witnesses, &Progress::default()),

@@ -1,7 +1,7 @@
 //! What a router does with the packets that match one destination.
 
 use crate::{Model, Selection};
-use metaroute_network::{ArcId, RouterId};
+use metaroute_network::{ArcId, DestinationId, RouterId};
 use serde::{Deserialize, Serialize};
 
 /// One entry of a router's forwarding information base.
@@ -20,7 +20,7 @@ impl FibEntry {
     /// `ties` are those of the selected arc, in tie-break order. `get_exit` returns the exit of the route that a session offers.
     pub(crate) fn new(
         model: &Model,
-        selection: Selection,
+        (destination, selection): (DestinationId, Selection),
         (ties, get_exit): (impl Iterator<Item = ArcId>, impl Fn(ArcId) -> RouterId),
         is_discard: bool,
     ) -> Self {
@@ -29,8 +29,13 @@ impl FibEntry {
         if let (Selection::Learned(arc), Some(overlay)) = (selection, model.bindings().find_session_overlay())
             && model.network().is_session(arc)
         {
-            let (router, tied_exits) = (model.network().get_receiver(arc), Vec::from_iter(ties.map(&get_exit)));
-            let (igp_arc, ties) = overlay.igp.find_next_arcs(router, (get_exit(arc), &tied_exits), true);
+            let router = model.network().get_receiver(arc);
+            let heard = model.find_heard_routes(destination).map(|mut heard| Vec::from_iter(heard.list_best(router)));
+            let exits: Vec<_> = match heard.filter(|routes| !routes.is_empty()) {
+                Some(routes) => routes.into_iter().map(|(_, exit, _)| exit).collect(),
+                None => [arc].into_iter().chain(ties).map(get_exit).collect(),
+            };
+            let (igp_arc, ties) = overlay.igp.find_next_arcs(router, (exits[0], &exits[1..]), true);
             return Self {
                 selection,
                 igp_arc: Some(igp_arc),

@@ -30,7 +30,7 @@ pub struct Model {
     pub(crate) witnesses: Option<Witnesses>,
     pub(crate) full_graph: OnceLock<Arc<Graph>>,
     pub(crate) arc_differences: ArcDifferenceCache,
-    /// Only for the `within` of an overlay.
+    /// Only for the `within` and the add-path of an overlay.
     pub(crate) guard_index: OnceLock<GuardIndex>,
 }
 

@@ -8,7 +8,7 @@ use crate::table::{FIRST_ARC_SLOT, PROHIBITED_SLOT};
 use crate::ties::Ties;
 use crate::{Model, Selection, Table};
 use itertools::Itertools;
-use metaroute_network::{ArcId, ExitTree, Igp, Network, RouterId};
+use metaroute_network::{ArcId, DestinationId, ExitTree, Igp, Network, RouterId};
 use std::sync::Arc;
 
 /// What a packet table is derived from.
@@ -41,17 +41,28 @@ impl Table {
     }
 }
 
-/// Returns the packet table of `routes`, which hosts every router.
-pub(crate) fn derive_packet_table(model: &Model, igp: &Igp, routes: &Arc<Table>) -> Table {
+/// Returns the packet table of the `routes` to `destination`, which hosts every router.
+pub(crate) fn derive_packet_table(model: &Model, igp: &Igp, destination: DestinationId, routes: &Arc<Table>) -> Table {
     let (network, format) = (model.network(), &routes.format);
     let mut slots = network.list_routers().map(|router| routes.get_slot(router.index())).collect_vec();
-    let (exits, mut trees) = (find_exits(network, &slots), Vec::<(RouterId, Arc<ExitTree>)>::new());
+    let (mut exits, mut trees) = (find_exits(network, &slots), Vec::<(RouterId, Arc<ExitTree>)>::new());
+    let mut heard = model.find_heard_routes(destination);
+    if let Some(heard) = &mut heard {
+        for (router, exit) in network.list_routers().zip(&mut exits).filter(|(router, exit)| router != *exit) {
+            *exit = heard.list_best(router).next().map_or(*exit, |(_, exit, _)| exit);
+        }
+    }
     let is_exit = |router: RouterId| exits[router.index()] == router;
     let external_ties = routes.list_ties().filter(|&arc| is_exit(network.get_receiver(arc)));
     let mut tied_bits = external_ties.filter_map(|arc| format.bundles.find_bit(arc)).collect_vec();
     let (mut deflections, mut tied_exits) = (Vec::new(), Vec::new());
     for (router, &exit) in network.list_routers().zip(&exits).filter(|&(router, &exit)| router != exit) {
-        tied_exits.splice(.., routes.list_ties_at(router).map(|arc| exits[network.get_sender(arc).index()]));
+        tied_exits.clear();
+        match &mut heard {
+            _ if !format.bundles.is_multipath => {}
+            Some(heard) => tied_exits.extend(heard.list_best(router).skip(1).map(|(_, exit, _)| exit)),
+            None => tied_exits.extend(routes.list_ties_at(router).map(|arc| exits[network.get_sender(arc).index()])),
+        }
         for &exit in tied_exits.iter().chain([&exit]) {
             if trees.iter().rev().all(|&(other, _)| other != exit) {
                 trees.push((exit, igp.load_tree(exit).clone()));

@@ -73,16 +73,23 @@ impl Simulation {
     }
 
     /// Takes the packet tables of `old` that are still valid. `find_old_class` takes a destination of this simulation.
+    /// `is_unaffected` must fail for a table whose weights may have changed.
     pub(crate) fn inherit_packet_tables(
         self,
         old: &Self,
         find_old_class: impl Fn(DestinationId) -> Option<ClassId>,
+        is_unaffected: impl Fn(ClassId, &Arc<Table>) -> bool,
     ) -> Self {
         let Some(overlay) = self.model.bindings().find_session_overlay() else { return self };
-        for ((slot, routes), destinations) in self.packet_tables.iter().zip(&*self.tables).zip(self.classes.iter()) {
-            let table = find_old_class(destinations[0]).and_then(|class| old.packet_tables.get(class.index())?.get());
+        // With add-path, the selections do not determine the exits.
+        let has_add_path = [&self, old].iter().any(|side| side.model.bindings().find_add_path_overlay().is_some());
+        for ((class, slot), routes) in (0..).map(ClassId).zip(&*self.packet_tables).zip(&*self.tables) {
+            let old_class = find_old_class(self.classes.get_destinations(class)[0]);
+            let table = old_class.and_then(|class| old.packet_tables.get(class.index())?.get());
             table
-                .filter(|table| table.is_derived_from(routes, &overlay.igp))
+                .filter(|table| {
+                    table.is_derived_from(routes, &overlay.igp) && (!has_add_path || is_unaffected(class, routes))
+                })
                 .inspect(|&table| _ = slot.set(table.clone()));
         }
         self
@@ -119,7 +126,9 @@ impl Simulation {
         let routes = &self.tables[class.index()];
         let Some(slot) = self.packet_tables.get(class.index()) else { return routes };
         let overlay = self.model.bindings().overlay().expect("only an overlay has packet tables");
-        slot.get_or_init(|| Arc::new(derive_packet_table(&self.model, &overlay.igp, routes)))
+        slot.get_or_init(|| {
+            Arc::new(derive_packet_table(&self.model, &overlay.igp, self.classes.get_destinations(class)[0], routes))
+        })
     }
 
     fn find_routes(&self, destination: DestinationId) -> Option<&Arc<Table>> {
@@ -171,6 +180,6 @@ impl Simulation {
             senders.take(network.router_count()).last().expect("the arc has a sender")
         };
         let ties = (table.list_ties_at(router), get_exit);
-        FibEntry::new(&self.model, table.get_selection(router), ties, table.is_discarding(router))
+        FibEntry::new(&self.model, (destination, table.get_selection(router)), ties, table.is_discarding(router))
     }
 }

@@ -23,9 +23,10 @@ impl Simulation {
     /// the tables that stay the same.
     ///
     /// After events alone, the routes change as the protocol runs. Otherwise the change is a *rollout*, in which each
-    /// route switches once to its final selection.
+    /// route switches once to its final selection. So are events under an overlay, where one can move the exits of most routers.
     pub fn apply_model(&self, model: Arc<Model>, destinations: &[DestinationId], progress: &Progress) -> Self {
         let is_rollout = self.model().compiled_policy() != model.compiled_policy()
+            || model.bindings().overlay().is_some()
             || !self.model().network().shares_inventory_with(model.network());
         self.run_transition((is_rollout, None), model, destinations, progress)
     }
@@ -68,10 +69,8 @@ impl Simulation {
         let mut results = results.unwrap_or_else(|| vec![None; classes.len()]);
         if let Some(difference) = &difference {
             let budgets = BUDGET_DIVISORS.map(|divisor| Some(MIN_BUDGET.max(arc_count as u64 / divisor)));
-            // Under an overlay, one event in the IGP can move the exits of most routers.
-            let has_budget = is_rollout || model.bindings().overlay().is_some();
             let tables = representatives.iter().map(|&destination| find_old_table(destination));
-            repair_classes(&run, difference, tables, if has_budget { &budgets } else { &[None] }, &mut results);
+            repair_classes(&run, difference, tables, if is_rollout { &budgets } else { &[None] }, &mut results);
         }
         let remaining = results.iter().positions(Option::is_none).map(ClassId::from_index).collect_vec();
         let mut computed = run.compute_tables(&remaining).into_iter();
@@ -102,7 +101,7 @@ impl Simulation {
         };
         Self::from_results(model.clone(), graph, classes, results)
             .with_discards(Some(old_model), is_unaffected)
-            .inherit_packet_tables(self, find_old_class)
+            .inherit_packet_tables(self, find_old_class, is_unaffected)
     }
 
     /// Returns the table of each of `destinations` that `model`, which differs only in events, leaves as it is.

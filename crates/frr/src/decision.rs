@@ -20,6 +20,7 @@ pub(crate) struct Decision {
     pub overlay_span: Span,
     /// Whether each iBGP session adds 1 to the MED, which is the last attribute that BGP compares before the IGP.
     pub counts_reflections: bool,
+    has_add_path: bool,
     pub is_missing_med_worst: bool,
     /// Each local preference that a route can have. FRR can only test it for equality.
     pub preferences: BTreeSet<Value>,
@@ -75,13 +76,15 @@ impl Decision {
         if attributes.iter().all(|entry| entry.1 != BgpAttribute::Path) {
             return refuse(node.children[0].span, "an order without `bgp.as_path`");
         }
-        let counts_reflections = rules.ranks_reflections_first && network.has_reflectors();
+        let counts_reflections = rules.ranks_reflections_first && !overlay.has_add_path && network.has_reflectors();
+        let has_add_path = overlay.has_add_path && (overlay.within.is_some() || network.has_sessions_file());
         let (overlay, preferences) = (overlay.clone(), BTreeSet::new());
         Ok(Self {
             attributes,
             overlay,
             overlay_span: rules.span,
             counts_reflections,
+            has_add_path,
             is_missing_med_worst,
             preferences,
         })
@@ -121,6 +124,6 @@ impl Decision {
     /// Returns the setting of each iBGP session that advertises more than the best route. In a full mesh with a total order,
     /// no router can select any other route of an exit.
     pub(crate) fn find_add_path(&self) -> Option<&'static str> {
-        self.overlay.within.map(|_| "addpath-tx-all-paths")
+        self.has_add_path.then_some("addpath-tx-all-paths")
     }
 }

@@ -92,6 +92,19 @@ fn client_exits_at_its_reflector_and_packets_follow_the_igp() {
 }
 
 #[test]
+fn client_selects_the_nearest_exit_that_it_hears_with_add_path() {
+    for (sessions, expected) in [
+        (CROSSED, ["glen fjord larch delivered", "heath isle larch delivered"]),
+        ("fjord,glen,client\nfjord,heath,client", ["glen fjord larch delivered", "heath glen fjord larch delivered"]),
+        ("fjord,isle,peer\nfjord,heath,client", ["glen dropped", "heath isle larch delivered"]),
+    ] {
+        let network = write_line(sessions);
+        let policy = write_policy(&network, &NEAREST.replace("best", "all"));
+        assert_eq!(["glen", "heath"].map(|router| describe_packets(&policy, &network, router)), expected);
+    }
+}
+
+#[test]
 fn loop_fails_reachable_and_is_a_finding_of_the_gate() {
     let [aligned, crossed] = [ALIGNED, CROSSED].map(write_line);
     let (policy, intent) =
@@ -234,7 +247,9 @@ fn unsafe_overlay_is_rejected_with_a_network_that_oscillates() {
         assert_contains(&rejection["diagnostics"].to_string(), repair);
         let report = run_json(1, &[&"simulate", &policy, &"--network", &wheel, &"--allow-unsafe"]);
         assert_eq!(join_names(&report["phases"][0]["dispute_wheel"]["routers"]), routers);
-        run_json(0, &[&"simulate", &write_policy(&directory, FEWEST), &"--network", &wheel]);
+        for repaired in [FEWEST, &body.replace("best", "all")] {
+            run_json(0, &[&"simulate", &write_policy(&directory, repaired), &"--network", &wheel]);
+        }
     }
 }
 
@@ -242,8 +257,7 @@ fn unsafe_overlay_is_rejected_with_a_network_that_oscillates() {
 fn sessions_that_do_not_fit_the_policy_are_refused() {
     for (body, sessions, message) in [
         (NEAREST, ALIGNED, "\"fjord\" reflects for \"glen\", but reflectors that rank by IGP distance can oscillate"),
-        (MINIMAL, ALIGNED, "only in a full mesh"),
-        (MINIMAL, "fjord,isle,peer", "only in a full mesh"),
+        (&MINIMAL.replace("minimal", "all, prefer = fewest_reflections"), ALIGNED, "add-path needs a full mesh"),
         ("lex(path, med, igp)", ALIGNED, "the policy has no `overlay`"),
         (FEWEST, "fjord,larch,peer", "\"larch\" is an external router"),
         (

@@ -1,5 +1,6 @@
 //! A policy's `overlay` on one network: the role of each link, what it requires of the sessions, and the IGP.
 
+use crate::add_path::Visibility;
 use crate::igp::{INFINITE_COST, Igp};
 use crate::schema::SESSIONS_FILE;
 use crate::{ArcId, Bindings, Network, NetworkError, Problem, RouterId, SessionRole};
@@ -12,9 +13,12 @@ use std::sync::Arc;
 #[derive(Clone, Debug)]
 pub struct BoundOverlay {
     pub overlay: Overlay,
-    /// Whether routes cross the links of `sessions.csv`. Under a full mesh they cross the physical links.
+    /// Whether routes cross the links of `sessions.csv`. If each router hears every exit, they cross the physical links.
+    /// With add-path, that depends on the failures.
     pub uses_sessions: bool,
     pub igp: Arc<Igp>,
+    /// Only with add-path and without a full mesh.
+    pub(crate) visibility: Option<Arc<Visibility>>,
     /// By router.
     is_external: Arc<[bool]>,
     pub(crate) roles: AttributeId,
@@ -23,6 +27,29 @@ pub struct BoundOverlay {
 impl BoundOverlay {
     pub fn is_external(&self, router: RouterId) -> bool {
         self.is_external[router.index()]
+    }
+
+    /// With add-path: whether `router` hears the routes that enter at `exit`.
+    pub(crate) fn hears(&self, router: RouterId, exit: RouterId) -> bool {
+        match &self.visibility {
+            Some(visibility) => visibility.hears(router, exit),
+            None => self.igp.get_partition(router) == self.igp.get_partition(exit),
+        }
+    }
+
+    /// `other` must have the same routers.
+    pub fn has_same_visibility(&self, other: &Self) -> bool {
+        self.visibility == other.visibility
+    }
+
+    /// Whether routes cross sessions in this state of the network, or can under some failure.
+    pub fn may_use_sessions(&self) -> bool {
+        self.uses_sessions || self.visibility.is_some()
+    }
+
+    /// Whether a failure can change more than which arcs are up.
+    pub fn depends_on_failures(&self) -> bool {
+        self.may_use_sessions() || self.overlay.within.is_some()
     }
 
     /// Returns false for an arc whose role is [`LinkRole::Unused`], unless it has an external router.
@@ -63,7 +90,13 @@ impl Bindings {
     /// Returns the overlay of the policy, if [`Network::find_eliminated_arcs`] applies its `within`.
     #[inline]
     pub fn find_eliminating_overlay(&self) -> Option<&BoundOverlay> {
-        self.overlay().filter(|bound| bound.overlay.within.is_some() && !bound.uses_sessions)
+        self.overlay().filter(|bound| bound.overlay.within.is_some() && bound.overlay.has_add_path)
+    }
+
+    /// Returns the overlay of the policy, if it has add-path and some router does not hear every exit.
+    #[inline]
+    pub fn find_add_path_overlay(&self) -> Option<&BoundOverlay> {
+        self.find_session_overlay().filter(|bound| bound.overlay.has_add_path)
     }
 
     /// Returns the bindings with which an extension depends only on its own route and arc.
@@ -102,19 +135,32 @@ impl Network {
         let uses_sessions = self
             .check_sessions(program, overlay, &is_external)
             .map_err(|problem| problem.locate(SESSIONS_FILE, None))?;
-        let has_reflectors = self.has_reflectors();
+        let igp = self.derive_igp(program, bindings, (overlay, &is_external), None);
+        let visibility = (uses_sessions && overlay.has_add_path).then(|| Arc::new(Visibility::new(self, &igp)));
+        let uses_sessions = visibility.as_ref().map_or(uses_sessions, |visibility| !visibility.is_complete);
+        let bound = BoundOverlay { overlay: overlay.clone(), uses_sessions, igp, visibility, is_external, roles: id };
+        bindings.values[id] = self.list_roles(&bound);
+        bindings.overlay = Some(bound);
+        Ok(())
+    }
+
+    /// Returns the [`LinkRole`] of each arc.
+    fn list_roles(&self, bound: &BoundOverlay) -> Arc<[Value]> {
+        let (has_reflectors, has_add_path) = (self.has_reflectors(), bound.overlay.has_add_path);
         let get_role = |arc| match self.find_session_role(arc) {
-            None if !uses_sessions => LinkRole::Physical,
-            Some(_) if uses_sessions && !has_reflectors => LinkRole::Unreflected,
-            Some(SessionRole::Peer) if uses_sessions => LinkRole::Peer,
+            // On a link to an external router, this role only lets `within` clear the MED.
+            None if !bound.uses_sessions || has_add_path && bound.carries_routes(self, arc) => LinkRole::Physical,
+            _ if !bound.uses_sessions => LinkRole::Unused,
+            None => LinkRole::Unused,
+            // `Visibility` has applied the rules of reflection. The routers of a session that is up hear each other.
+            Some(_) if has_add_path && bound.hears(self.get_receiver(arc), self.get_sender(arc)) => LinkRole::Reflector,
+            Some(_) if has_add_path => LinkRole::Unused,
+            Some(_) if !has_reflectors => LinkRole::Unreflected,
+            Some(SessionRole::Peer) => LinkRole::Peer,
             Some(SessionRole::Client) => LinkRole::Client,
             Some(SessionRole::Reflector) => LinkRole::Reflector,
-            _ => LinkRole::Unused,
         };
-        bindings.values[id] = self.list_arcs().map(|arc| get_role(arc) as Value).collect();
-        let igp = self.derive_igp(program, bindings, (overlay, &is_external), None);
-        bindings.overlay = Some(BoundOverlay { overlay: overlay.clone(), uses_sessions, igp, is_external, roles: id });
-        Ok(())
+        self.list_arcs().map(|arc| get_role(arc) as Value).collect()
     }
 
     /// Returns whether the sessions are other than a full mesh.
@@ -189,7 +235,15 @@ impl Network {
             Some(&base.overlay().unwrap_or(old).igp),
         );
         let mut updated = (!Arc::ptr_eq(&igp, &old.igp)).then(|| bindings.clone())?;
-        updated.overlay = Some(BoundOverlay { igp, ..old.clone() });
+        let mut bound = BoundOverlay { igp, ..old.clone() };
+        if old.visibility.is_some() && !bound.igp.has_same_partitions(&old.igp) {
+            let visibility = bound.visibility.insert(Visibility::new(self, &bound.igp).into());
+            bound.uses_sessions = !visibility.is_complete;
+            if bound.uses_sessions || old.uses_sessions {
+                updated.values[bound.roles] = self.list_roles(&bound);
+            }
+        }
+        updated.overlay = Some(bound);
         Some(updated)
     }
 }

@@ -1,6 +1,6 @@
 //! The inputs of the reference evaluator, read from a network.
 
-use crate::{ArcId, Bindings, Network, Origination, ReceiveContext};
+use crate::{ArcId, Bindings, HeardRoutes, Network, Origination, ReceiveContext};
 use ipnet::IpNet;
 use metaroute_policy::{Context, Operand, PrefixListId, Program, Prohibition, Span, Value, Weight};
 
@@ -45,19 +45,24 @@ impl Context for ArcContext<'_> {
         if self.network.is_withdrawn(&self.prefix, self.arc) {
             return Err(SESSION_WITHDRAWAL);
         }
+        let extend = |weight: &Weight, context: &ReceiveContext| self.program.extend(weight, context);
         if let Some(bound) = self.bindings.find_session_overlay().filter(|_| self.network.is_session(self.arc)) {
             let span = self.program.components[bound.overlay.distance].span;
-            bound.set_distance(self.network.get_receiver(self.arc), &mut weight).ok_or(Prohibition { span })?;
+            let router = self.network.get_receiver(self.arc);
+            if let Some(destination) = self.network.find_destination(&self.prefix)
+                && let Some(mut heard) =
+                    HeardRoutes::new(self.network, (self.program, self.bindings), destination, extend)
+            {
+                return heard.replace_route(router, &weight).ok_or(Prohibition { span });
+            }
+            bound.set_distance(router, &mut weight).ok_or(Prohibition { span })?;
         }
         if let Some(bound) = self.bindings.find_eliminating_overlay()
             && let Some(within) = bound.overlay.within.filter(|_| bound.is_external(self.network.get_sender(self.arc)))
             && let Some(destination) = self.network.find_destination(&self.prefix)
+            && self.network.find_eliminated_arcs((self.program, self.bindings), destination, extend).contains(&self.arc)
         {
-            let extend = |weight: &Weight, context: &ReceiveContext| self.program.extend(weight, context);
-            if self.network.find_eliminated_arcs((self.program, self.bindings), destination, extend).contains(&self.arc)
-            {
-                return Err(Prohibition { span: self.program.components[within.med].span });
-            }
+            return Err(Prohibition { span: self.program.components[within.med].span });
         }
         Ok(weight)
     }

@@ -104,7 +104,7 @@ pub enum Problem {
     #[error("{0:?} is an external router; its sessions are its rows of links.csv")]
     ExternalSession(String),
     #[error(
-        "`overlay` supports `advertise = all` and `minimal` only in a full mesh; list every pair as peers, or remove this file"
+        "add-path needs a full mesh if `fewest_reflections` or a component after `within` ranks routes; remove that, or this file"
     )]
     NoFullMesh,
     #[error("{reflector:?} reflects for {client:?}, but {REFLECTION_HAZARD}. To prevent that, {REFLECTION_REPAIRS}")]

@@ -11,7 +11,7 @@ pub(crate) const ROLE_COLUMN: &str = "ibgp role";
 pub(crate) const SESSION_COLUMNS: [&str; 3] = ["router", "neighbor", "role"];
 
 /// What the neighbor of a session is to its router.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum SessionRole {
     Peer,
     Client,

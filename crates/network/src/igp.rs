@@ -87,6 +87,11 @@ impl Igp {
         self.partitions.get_or_init(|| self.compute_partitions())[router.index()]
     }
 
+    /// `other` must have the same routers.
+    pub fn has_same_partitions(&self, other: &Self) -> bool {
+        RouterId::list_first(self.trees.len()).all(|router| self.get_partition(router) == other.get_partition(router))
+    }
+
     fn compute_partitions(&self) -> Vec<RouterId> {
         let mut partitions = vec![None; self.trees.len()];
         for first in RouterId::list_first(partitions.len()) {

@@ -12,6 +12,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod add_path;
 mod apply_event;
 mod attributes;
 mod bindings;
@@ -53,6 +54,7 @@ mod table_dump;
 mod tables;
 mod text;
 
+pub use add_path::HeardRoutes;
 pub use bindings::Bindings;
 pub use bound_overlay::BoundOverlay;
 pub use context::{ArcContext, OriginContext, SESSION_WITHDRAWAL};

@@ -74,7 +74,7 @@ impl<'a> Rules<'a> {
 
     /// Returns the `within` that each router applies to its own candidates, which only a rejected policy has.
     pub(crate) fn find_partial_order(&self) -> Option<Within> {
-        self.bindings.find_session_overlay()?.overlay.within
+        self.bindings.find_session_overlay().filter(|bound| !bound.overlay.has_add_path)?.overlay.within
     }
 
     /// Returns the best candidate of `router`, given the advertisement on each of its incoming arcs.

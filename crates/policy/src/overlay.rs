@@ -24,13 +24,13 @@ pub(crate) const MAX_SESSION_COUNT: Value = 255;
 pub const REFLECTION_HAZARD: &str = "reflectors that rank by IGP distance can oscillate: if each of three is nearer to the \
     next one's client than to its own, it selects that exit, and then stops advertising its own client's. \
     `check --counterexample DIR` writes that network";
-pub const REFLECTION_REPAIRS: &str = "use a full mesh, or give `overlay` the argument `prefer = fewest_reflections`. \
-    Reflectors that advertise all routes are safe too, but not supported";
+pub const REFLECTION_REPAIRS: &str = "use a full mesh, or give `overlay` the argument `advertise = all` (add-path) or \
+    `prefer = fewest_reflections`";
 /// The same for `within` if a router advertises only its best route.
 pub const MED_HAZARD: &str = "a MED can oscillate (RFC 3345): a route that eliminates another makes a reflector select a third, \
     which makes the first one's reflector stop advertising it. `check --counterexample DIR` writes that network";
 pub const MED_REPAIRS: &str =
-    "use a full mesh with `advertise = minimal`, or remove `within` to compare the MEDs of all neighbors";
+    "write `advertise = minimal` or `all`, or remove `within` to compare the MEDs of all neighbors";
 
 /// What a network needs to know of a policy's `overlay`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,9 +38,18 @@ pub struct Overlay {
     pub distance: ComponentId,
     pub exit: ComponentId,
     pub metric: Metric,
-    /// Whether routers advertise more than their best route, which is modeled only if each hears every exit.
+    /// Whether routers advertise every route that the rules of reflection permit, and not only their best.
+    pub has_add_path: bool,
+    /// Whether, with add-path, something ranks between the MED and the IGP distance. That is modeled only in a full mesh.
     pub requires_full_mesh: bool,
     pub within: Option<Within>,
+}
+
+impl Overlay {
+    /// The component that counts the sessions that a route has crossed. Those before it are equal at all routers.
+    pub fn session_count(&self) -> ComponentId {
+        self.distance - 1
+    }
 }
 
 /// `within(route.PATH first, MED)`: `med` ranks only routes whose `path` starts with the same AS.
@@ -97,11 +106,11 @@ impl Program {
 }
 
 impl Policy {
-    /// Returns the policy without the assumption of [`Program::forbids_reflectors`], if it is unsafe without that. The prover
-    /// rejects the result.
+    /// Returns the policy without the assumption of [`Program::forbids_reflectors`], if it has that. The prover rejects
+    /// the result.
     pub fn permit_reflectors(&self) -> Option<Self> {
-        let is_unsafe = |(overlay, _): &(&Overlay, _)| self.program.forbids_reflectors() && !overlay.requires_full_mesh;
-        let ((_, id), mut policy) = (self.program.find_overlay().filter(is_unsafe)?, self.clone());
+        let (_, id) = self.program.find_overlay().filter(|_| self.program.forbids_reflectors())?;
+        let mut policy = self.clone();
         Arc::make_mut(&mut policy.program).attributes[id].domain = create_role_domain(true);
         Some(policy)
     }
@@ -126,7 +135,8 @@ pub struct OverlayRules {
     pub span: Span,
     pub(crate) role_attribute: AttributeId,
     pub(crate) index_attribute: AttributeId,
-    /// Whether the number of sessions ranks before the distance. Otherwise only whether it is 0 does.
+    /// Whether the number of sessions ranks before the distance. Otherwise only whether it is 0 does. With add-path
+    /// it does, and only selects the session, because all offer the same route.
     pub ranks_reflections_first: bool,
     /// The first generated component. The distance and the exit follow.
     pub(crate) sessions: ComponentId,

@@ -1,6 +1,8 @@
 //! The obligation of `hierarchy`: a preference is in the upper band exactly if the route is an own or a customer's.
 
-use metaroute_policy::{Algebra, AlgebraKind, ComponentId, Hierarchy, INSIDE, LEVEL_COUNT, Program, STAGE, Weight};
+use metaroute_policy::{
+    ANNOUNCED, Algebra, AlgebraKind, ComponentId, Hierarchy, INSIDE, LEVEL_COUNT, Program, STAGE, Weight,
+};
 
 use crate::abstraction::DataMode;
 use crate::encode::Layout;
@@ -35,7 +37,8 @@ impl<'a> Bands<'a> {
         })
     }
 
-    /// The level, the preference and the class agree, unless the route has been sent to an external router.
+    /// The level, the preference and the class agree, unless the route has been sent to an external router. An announced route
+    /// has those of an own one.
     pub(crate) fn to_invariant(&self) -> Invariant {
         let bounds =
             [(self.class, 0), (self.level, LEVEL_COUNT - 1), (self.preference, self.hierarchy.customers_above)];
@@ -46,7 +49,9 @@ impl<'a> Bands<'a> {
             [(has_upper_level, !value), (has_lower_preference, value)]
                 .map(|literal| is_sent.into_iter().chain([(is_customer, value), literal]).collect())
         };
-        Invariant { clauses: [true, false].into_iter().flat_map(list_clauses).collect() }
+        let is_announced = Atom::from_upper_bound(STAGE, ANNOUNCED);
+        let announced_clause = self.has_boundary.then(|| vec![(is_announced, false), (is_customer, true)]);
+        Invariant { clauses: [true, false].into_iter().flat_map(list_clauses).chain(announced_clause).collect() }
     }
 
     /// Whether `weight` has the preference of the wrong band.

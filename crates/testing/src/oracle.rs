@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use metaroute_engine::{FibEntry, Selection, Totals};
-use metaroute_network::{ArcContext, ArcId, Bindings, DestinationId, Network, OriginContext, RouterId, hash_text};
+use metaroute_network::{
+    ArcContext, ArcId, Bindings, DestinationId, HeardRoutes, Network, OriginContext, ReceiveContext, RouterId,
+    hash_text,
+};
 use metaroute_policy::{AttributeId, Dependency, Program, Weight};
 
 use crate::list_pairs;
@@ -149,8 +152,13 @@ impl Oracle {
                         &self.get_route(network.get_sender(arc), destination).expect("it offers a route").weight;
                     RouterId(program.components[bound.overlay.exit].measure_value(&weight.0[bound.overlay.exit]) as u32)
                 };
-                let tied_exits = Vec::from_iter(branches.drain(..).map(get_exit));
-                let (selected, others) = bound.igp.find_next_arcs(router, (get_exit(arc), &tied_exits), true);
+                let extend = |weight: &Weight, context: &ReceiveContext| program.extend(weight, context);
+                let exits: Vec<_> =
+                    match HeardRoutes::new(&self.subgraph, (program, &self.bindings), destination, extend) {
+                        Some(mut heard) => heard.list_best(router).map(|(_, exit, _)| exit).collect(),
+                        None => [arc].into_iter().chain(branches).map(get_exit).collect(),
+                    };
+                let (selected, others) = bound.igp.find_next_arcs(router, (exits[0], &exits[1..]), true);
                 (igp_arc, branches) = (Some(selected), others.collect());
             }
             let is_discard = self.is_discarding(program, router, destination);

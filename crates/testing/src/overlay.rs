@@ -25,6 +25,16 @@ pub enum OverlayForm {
     Reflectors,
     /// `within` and `advertise = minimal`, with a full mesh.
     Med,
+    /// `advertise = all`, with any sessions.
+    AddPath,
+    /// The same with `within`.
+    AddPathMed,
+}
+
+impl OverlayForm {
+    fn has_within(self) -> bool {
+        matches!(self, Self::Med | Self::AddPathMed)
+    }
 }
 
 /// Where the policy has a `hierarchy`, whose upper band starts above 100.
@@ -78,8 +88,8 @@ impl OverlayCase {
 
     /// The policy has only what `export frr` can express.
     pub fn new_exportable(seed: u64) -> Self {
-        let form =
-            [OverlayForm::Reflectors, OverlayForm::Med, OverlayForm::Reflectors, OverlayForm::Peers][seed as usize % 4];
+        use OverlayForm::{AddPath, AddPathMed, Med, Peers, Reflectors};
+        let form = [Reflectors, Med, AddPathMed, Peers, Reflectors, AddPath, Reflectors][seed as usize % 7];
         let mut rng = create_rng(seed);
         let files = generate_files(&mut rng, form);
         let options = PolicyOptions {
@@ -189,10 +199,14 @@ impl OverlayCase {
             };
         }
         let entering = network.list_routers().map(|router| solver.list_entering(router, destination)).collect_vec();
+        let all_paths = solver.list_all_paths(&entering);
         let mut selections: Vec<Option<Candidate>> = vec![None; network.router_count()];
         let list_best = |router: RouterId, selections: &[Option<Candidate>]| {
-            let heard =
-                network.list_routers().flat_map(|sender| solver.list_heard([router, sender], &entering, selections));
+            let heard = network.list_routers().flat_map(|sender| {
+                let advertised =
+                    all_paths.as_ref().map_or(selections[sender.index()].as_slice(), |paths| &paths[sender.index()]);
+                solver.list_heard([router, sender], advertised)
+            });
             solver.list_best(router, entering[router.index()].iter().cloned().chain(heard).collect())
         };
         for _ in 0..1000 {
@@ -226,6 +240,8 @@ impl PolicyOptions {
             OverlayForm::Peers => ("med", "advertise = best"),
             OverlayForm::Reflectors => ("med", "prefer = fewest_reflections"),
             OverlayForm::Med => ("within(route.path first, med)", "advertise = minimal"),
+            OverlayForm::AddPath => ("med", "advertise = all"),
+            OverlayForm::AddPathMed => ("within(route.path first, med)", "advertise = all"),
         };
         let add_hierarchy = |algebra, forms: &[_]| match forms.contains(&hierarchy) {
             true => format!("hierarchy(link.relation, by = router.asn, customers_above = 100, {algebra})"),
@@ -313,7 +329,7 @@ fn generate_files(rng: &mut TestRng, form: OverlayForm) -> NetworkFiles {
     }
     let (is_meshed, reflector_count) = (form == OverlayForm::Med || rng.random_bool(0.15), rng.random_range(2..4));
     let mut reflectors = (0..internal_count).choose_multiple(rng, reflector_count);
-    reflectors.retain(|_| form == OverlayForm::Reflectors);
+    reflectors.retain(|_| form != OverlayForm::Peers);
     let sessions = (0..internal_count).tuple_combinations().filter_map(|(router, neighbor)| {
         let (role, probability) = match [router, neighbor].map(|end| reflectors.contains(&end)) {
             _ if is_meshed => ("peer", 1.0),
@@ -454,21 +470,29 @@ impl Solver<'_> {
         candidates
     }
 
-    fn list_heard(
-        &self,
-        [router, sender]: [RouterId; 2],
-        entering: &[Vec<Candidate>],
-        selections: &[Option<Candidate>],
-    ) -> Vec<Candidate> {
+    /// With add-path, returns all routes that each router has.
+    fn list_all_paths(&self, entering: &[Vec<Candidate>]) -> Option<Vec<Vec<Candidate>>> {
+        let mut paths =
+            (!matches!(self.case.form, OverlayForm::Peers | OverlayForm::Reflectors)).then(|| entering.to_vec())?;
+        let routers = self.network.list_routers();
+        for (_, router, sender) in iproduct!(routers.clone(), routers.clone(), routers) {
+            for route in self.list_heard([router, sender], &paths[sender.index()]) {
+                let get_key = |route: &Candidate| (route.exit, route.entry, route.is_from_client);
+                if paths[router.index()].iter().all(|known| get_key(known) != get_key(&route)) {
+                    paths[router.index()].push(route);
+                }
+            }
+        }
+        Some(paths)
+    }
+
+    /// Returns those of the routes of `sender` that it passes to `router`.
+    fn list_heard(&self, [router, sender]: [RouterId; 2], advertised: &[Candidate]) -> Vec<Candidate> {
         let network = self.network;
         let listed = network.find_arcs(router, sender).iter().find_map(|&arc| network.find_session_role(arc));
         let role = if network.has_sessions_file() { listed } else { Some(SessionRole::Peer) };
         let is_up = router != sender && self.distances[router.index()][sender.index()].is_some();
         let Some(role) = role.filter(|_| is_up) else { return Vec::new() };
-        let advertised = match self.case.form {
-            OverlayForm::Med => &entering[sender.index()][..],
-            _ => selections[sender.index()].as_slice(),
-        };
         let passed = advertised.iter().filter(|route| {
             (route.senders.is_empty() || route.is_from_client || role == SessionRole::Reflector)
                 && !route.senders.contains(&router)
@@ -488,7 +512,7 @@ impl Solver<'_> {
         let best_attributes = candidates.iter().map(get_attributes).min();
         let tied = candidates.iter().filter(|route| Some(get_attributes(route)) == best_attributes);
         let is_comparable =
-            |left: &Candidate, right: &Candidate| form != OverlayForm::Med || left.path.first() == right.path.first();
+            |left: &Candidate, right: &Candidate| !form.has_within() || left.path.first() == right.path.first();
         let minimal = tied
             .clone()
             .filter(|route| !tied.clone().any(|other| is_comparable(route, other) && other.med < route.med));
@@ -500,7 +524,7 @@ impl Solver<'_> {
                 session_count,
                 self.distances[router.index()][route.exit.index()],
                 route.exit,
-                route.senders.last().copied(),
+                route.senders.last().copied().filter(|_| form == OverlayForm::Reflectors),
                 neighbor,
             )
         };

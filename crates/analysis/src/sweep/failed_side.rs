@@ -41,7 +41,8 @@ impl<'a> FailedSide<'a> {
         failures: Vec<&'a Failure>,
         watched: Option<&[RouterId]>,
     ) -> Self {
-        let overlay = intact.classes.simulations[0].model().bindings().find_session_overlay();
+        let overlay =
+            intact.classes.simulations[0].model().bindings().overlay().filter(|bound| bound.may_use_sessions());
         let mut dead_ends = foldhash::HashMap::default();
         let classes = classes.inspect(|&class| dead_ends.extend(overlay.map(|_| (class, None))));
         let tables = classes.flat_map(|class| intact.classes.list_table_indexes(Some(class))).sorted_unstable().dedup();

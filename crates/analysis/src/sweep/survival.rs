@@ -333,7 +333,7 @@ impl<'a> SurvivalChecker<'a> {
     fn delivers_exactly_by_route(&self, group: &Group) -> bool {
         let forwarding = self.sides[CHANGE].get_forwarding(group.class);
         forwarding.tables.len() == 1
-            && forwarding.model.bindings().find_session_overlay().is_none()
+            && forwarding.model.bindings().overlay().is_none_or(|bound| !bound.may_use_sessions())
             && forwarding.tables[0].origins.iter().all(|origin| origin.belongs_to(forwarding.owner))
     }
 

@@ -1,5 +1,6 @@
 //! What the classes of a block determine: their prefix lists, rules and originations.
 
+use super::heard::HeardRows;
 use super::interpreter::Interpreter;
 use super::{Block, NO_ROUTES, SlotTable};
 use crate::compile::{ActiveRules, ExtensionId, PrefixInputs};
@@ -30,6 +31,7 @@ pub(super) struct Inputs {
     pub(super) failed_extensions: Vec<(ExtensionId, LaneMask)>,
     /// Each arc whose route `within` eliminates or an event has withdrawn in a lane, with that lane.
     eliminations: Vec<(ArcId, LaneMask)>,
+    pub(super) heard: HeardRows,
 }
 
 impl Inputs {
@@ -44,6 +46,7 @@ impl Inputs {
             originations: Vec::new(),
             failed_extensions: Vec::new(),
             eliminations: Vec::new(),
+            heard: HeardRows::default(),
         }
     }
 
@@ -104,6 +107,7 @@ impl Block {
         }
         let sets = inputs.sets.get_mut();
         sets.truncate(model.layout.constant_sets.len());
+        inputs.heard.load_routes(model, class_ids.iter().map(|&class| classes.get_destinations(class)[0]), sets);
 
         inputs.origin_nodes.drain(..).for_each(|node| inputs.origination_rows[node as usize] = 0);
         inputs.originations.resize(word_count, NO_ROUTES);

@@ -87,6 +87,9 @@ impl<S: Simd> Interpreter<'_, S> {
                             let overlay = self.model.bindings().overlay().expect("only an overlay has distances");
                             lanes = self.model.layout.add_distances(overlay, router, offer, lanes);
                         }
+                        Instruction::SelectHeard(router) => {
+                            lanes = self.inputs.heard.replace_routes(self.simd, router, offer, lanes)
+                        }
                         Instruction::ProhibitEliminated(arc) => lanes &= !self.inputs.find_eliminated_lanes(arc),
                         Instruction::Branch { is_final, length } => {
                             let (branch, taken) = (&instructions[..length as usize], passed & lanes);

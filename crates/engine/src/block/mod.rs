@@ -8,6 +8,7 @@
 mod audit;
 mod export;
 mod extend;
+mod heard;
 mod in_place;
 mod inputs;
 mod interpreter;

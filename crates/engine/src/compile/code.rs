@@ -88,6 +88,8 @@ pub(crate) enum Instruction {
     ProhibitPassed,
     /// Adds the IGP distance from this router to the route's exit, or prohibits if it has none.
     AddDistance(RouterId),
+    /// With add-path, replaces the route by the best that this router hears.
+    SelectHeard(RouterId),
     /// Prohibits the lanes in which another route eliminates that of this arc, or in which an event has withdrawn it.
     ProhibitEliminated(ArcId),
     /// Runs the next `length` instructions in the passed lanes alone. If `is_final`, those then leave the routine.

@@ -100,6 +100,7 @@ impl Search<'_> {
                 | Instruction::IfMember { .. }
                 | Instruction::ProhibitPassed
                 | Instruction::AddDistance(_)
+                | Instruction::SelectHeard(_)
                 | Instruction::ProhibitEliminated(_)
                 | Instruction::Branch { .. } => {}
             }

@@ -4,7 +4,7 @@ use super::{Instruction, Layout};
 use crate::Model;
 use crate::model::{BoundPolicy, Change};
 use crate::simd::{LaneMask, Word, iterate_lanes};
-use metaroute_network::{ArcId, BoundOverlay, DestinationId, RouterId};
+use metaroute_network::{ArcId, BoundOverlay, DestinationId, HeardRoutes, RouterId};
 use metaroute_policy::GuardIndex;
 
 impl BoundPolicy {
@@ -18,7 +18,9 @@ impl BoundPolicy {
             return Some(Instruction::ProhibitEliminated(arc));
         }
         let is_session = self.bindings.find_session_overlay().is_some() && self.network.is_session(arc);
-        is_session.then(|| Instruction::AddDistance(self.network.get_receiver(arc)))
+        let has_add_path = self.bindings.find_add_path_overlay().is_some();
+        let create_instruction = if has_add_path { Instruction::SelectHeard } else { Instruction::AddDistance };
+        is_session.then(|| create_instruction(self.network.get_receiver(arc)))
     }
 }
 
@@ -26,14 +28,24 @@ impl Model {
     /// Returns the arcs whose route to `destination` the `within` of the policy eliminates.
     pub(crate) fn find_eliminated_arcs(&self, destination: DestinationId) -> Vec<ArcId> {
         let (network, bindings) = (self.network(), self.bindings());
-        if network.list_eliminable_arcs(bindings, destination).nth(1).is_none() {
+        if bindings.find_eliminating_overlay().and(network.list_entering_arcs(bindings, destination).nth(1)).is_none() {
             return Vec::new();
         }
-        let policy = self.policy();
-        let index = self.guard_index.get_or_init(|| GuardIndex::new(policy));
-        network.find_eliminated_arcs((&policy.program, bindings), destination, |weight, context| {
-            index.extend(weight, context)
+        network.find_eliminated_arcs((&self.policy().program, bindings), destination, |weight, context| {
+            self.load_guard_index().extend(weight, context)
         })
+    }
+
+    /// Returns the routes that routers hear with add-path, unless each hears every exit.
+    pub(crate) fn find_heard_routes(&self, destination: DestinationId) -> Option<HeardRoutes<'_>> {
+        self.bindings().find_add_path_overlay()?;
+        HeardRoutes::new(self.network(), (&self.policy().program, self.bindings()), destination, |weight, context| {
+            self.load_guard_index().extend(weight, context)
+        })
+    }
+
+    fn load_guard_index(&self) -> &GuardIndex {
+        self.guard_index.get_or_init(|| GuardIndex::new(self.policy()))
     }
 }
 
@@ -55,6 +67,14 @@ impl Layout {
         RouterId((((routes[exit.word].0[lane] & exit.bits().mask) >> exit.shift) - exit.best_code) as u32)
     }
 
+    /// Returns the word that has the IGP distance, and what `distance` adds to it.
+    #[inline]
+    pub(crate) fn encode_distance(&self, bound: &BoundOverlay, distance: u32) -> (usize, u64) {
+        // It has no dictionary, because physical links add to it.
+        let field = &self.fields[bound.overlay.distance];
+        (field.word, u64::from(distance) << field.shift)
+    }
+
     /// Adds to `lanes` of `offer` the distance from `router` to their exits. Returns those whose exit it can reach.
     #[inline(never)]
     pub(crate) fn add_distances(
@@ -64,17 +84,19 @@ impl Layout {
         offer: &mut [Word],
         mut lanes: LaneMask,
     ) -> LaneMask {
-        // It has no dictionary, because physical links add to it.
-        let distance = &self.fields[bound.overlay.distance];
         // Adjacent lanes often have the same exit.
         let (mut last_exit, mut addend) = (RouterId(u32::MAX), None);
         for lane in iterate_lanes(lanes) {
             let exit = self.read_exit(bound, offer, lane);
             if std::mem::replace(&mut last_exit, exit) != exit {
-                addend = bound.igp.load_tree(exit).get_distance(router).map(|value| u64::from(value) << distance.shift);
+                addend = bound
+                    .igp
+                    .load_tree(exit)
+                    .get_distance(router)
+                    .map(|distance| self.encode_distance(bound, distance));
             }
             match addend {
-                Some(addend) => offer[distance.word].0[lane] += addend,
+                Some((word, addend)) => offer[word].0[lane] += addend,
                 None => lanes &= !(1 << lane),
             }
         }

@@ -212,7 +212,8 @@ impl Model {
     /// Returns those of `destinations` of `other` that it can route or forward differently from this model, whatever fails.
     pub fn list_affected_destinations(&self, other: &Self, destinations: &[DestinationId]) -> Vec<DestinationId> {
         let translation = Translation::new(self.network(), other.network());
-        let overlays = self.bindings().overlay().zip(other.bindings().find_session_overlay());
+        let overlays =
+            self.bindings().overlay().zip(other.bindings().overlay().filter(|bound| bound.may_use_sessions()));
         let has_same_igp = overlays.is_none_or(|(own, others)| own.igp.has_same_costs(&others.igp));
         let difference = Difference::new(self, other, &translation, destinations)
             .filter(|_| translation.is_identity() && has_same_igp && self.has_same_discards(other));

@@ -7,7 +7,7 @@ use crate::model::Change;
 use crate::table::FIRST_ARC_SLOT;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
-use metaroute_network::{Bindings, DestinationId, RouterId};
+use metaroute_network::{DestinationId, RouterId};
 use smallvec::SmallVec;
 use std::sync::Arc;
 
@@ -28,7 +28,11 @@ impl Difference<'_> {
     pub(super) fn add_distance_changes(&mut self, change: &Change, model: &Model, destinations: &[DestinationId]) {
         let (old_network, network) = (change.old.network(), model.network());
         let overlays = change.old.bindings().overlay().zip(model.bindings().find_session_overlay());
-        let Some((old, new)) = overlays.filter(|(old, new)| !Arc::ptr_eq(&old.igp, &new.igp)) else { return };
+        let Some((old, new)) =
+            overlays.filter(|(old, new)| !Arc::ptr_eq(&old.igp, &new.igp) && !new.overlay.has_add_path)
+        else {
+            return;
+        };
         let has_same_routers = old_network.router_count() == network.router_count()
             && old_network.list_routers().all(|router| change.translation.find_new_router(router) == Some(router));
         let list_sessions = |receiver| {
@@ -71,20 +75,24 @@ impl Difference<'_> {
         }
     }
 
-    /// Under `within`, a change of one route from an external router can eliminate or restore any other to that destination. So
-    /// this adds all their origins to the changed ones.
+    /// Under `within`, a change of one route from an external router can eliminate or restore any other to that destination. With
+    /// add-path it can change what any session offers. So this adds all their origins to the changed ones.
     pub(super) fn add_rival_origins(&mut self, change: &Change, destinations: &[DestinationId]) {
-        let [old, new] = [change.old.bindings(), &change.new.bindings].map(Bindings::find_eliminating_overlay);
+        let sides = [change.old.bindings(), &change.new.bindings];
+        let [old, new] = sides.map(|side| side.find_eliminating_overlay().or(side.find_add_path_overlay()));
         let (Some(overlay), network) =
             (change.new.bindings.overlay().filter(|_| old.or(new).is_some()), &change.new.network)
         else {
             return;
         };
+        let has_add_path = sides.iter().any(|side| side.find_add_path_overlay().is_some());
         let is_comparable = old.zip(new).is_some_and(|(old, new)| {
-            let has_same_partition = |router| old.igp.get_partition(router) == new.igp.get_partition(router);
-            old.overlay == new.overlay
+            (&old.overlay, old.uses_sessions) == (&new.overlay, new.uses_sessions)
                 && change.translation.is_identity()
-                && network.list_routers().all(has_same_partition)
+                && match has_add_path {
+                    true => old.igp.has_same_costs(&new.igp) && old.has_same_visibility(new),
+                    false => old.igp.has_same_partitions(&new.igp),
+                }
         });
         let get_sender = |&ArcChange { receiver, slot, .. }| {
             network.get_sender(network.get_incoming_arcs(receiver)[(slot - FIRST_ARC_SLOT) as usize])
@@ -93,7 +101,7 @@ impl Difference<'_> {
             self.arcs.guards.iter().map(|guard| guard.changes.iter().map(get_sender).collect()).collect();
         for (index, (&destination, changed)) in destinations.iter().zip(&mut self.origins).enumerate() {
             let origins = network.get_originations(destination).iter().map(|origination| origination.router);
-            let rivals = origins.filter(|&origin| overlay.is_external(origin));
+            let rivals = origins.filter(|&origin| has_add_path || overlay.is_external(origin));
             let has_changed_arc = |origin| {
                 self.open_guards.get_guards(index).iter().any(|&guard| senders[guard as usize].contains(&origin))
             };

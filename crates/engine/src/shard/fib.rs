@@ -43,7 +43,12 @@ impl Shard {
                         model.layout.read_exit(overlay.expect("only an overlay has exits"), route, lane)
                     };
                     let is_discard = discards >> lane & 1 != 0;
-                    entries[index] = FibEntry::new(model, entries[index].selection, (ties, get_exit), is_discard);
+                    entries[index] = FibEntry::new(
+                        model,
+                        (destinations[index], entries[index].selection),
+                        (ties, get_exit),
+                        is_discard,
+                    );
                 }
             }
             pool.return_value(open);

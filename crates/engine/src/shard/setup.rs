@@ -83,12 +83,12 @@ impl ShardSetup {
     /// `missing_sessions`.
     pub(super) fn apply_missing_sessions(self: Arc<Self>, missing_sessions: &super::MissingSessions) -> Arc<Self> {
         let (network, owners, bindings) = (self.model.network(), &self.border.owners, self.model.bindings());
-        let reads_igp = bindings.find_session_overlay().or(bindings.find_eliminating_overlay()).is_some();
+        let reads_igp = bindings.overlay().is_some_and(|bound| bound.depends_on_failures());
         if (self.model.witnesses.is_none() && !reads_igp) || *missing_sessions == Default::default() {
             return self;
         }
         let is_lost = |link: &LinkId| missing_sessions.contains_arc(network, owners, link.forward_arc());
-        let failed = self.model.with_failures(&network.list_physical_links().filter(is_lost).collect::<Vec<_>>(), &[]);
+        let failed = self.model.with_failures(&network.list_links().filter(is_lost).collect::<Vec<_>>(), &[]);
         let model = match failed.bindings().suppressions() {
             _ if reads_igp => failed,
             suppressions if suppressions == bindings.suppressions() => return self,

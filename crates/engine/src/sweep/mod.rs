@@ -163,6 +163,6 @@ impl crate::Model {
     }
 
     fn has_igp_dependent_routes(&self) -> bool {
-        self.bindings().find_session_overlay().or(self.bindings().find_eliminating_overlay()).is_some()
+        self.bindings().overlay().is_some_and(|bound| bound.depends_on_failures())
     }
 }

@@ -19,6 +19,8 @@ struct Peering<'a> {
     /// The `route-reflector-client` statement.
     client: Option<&'a Statement<'a>>,
     sends_all_paths: bool,
+    /// Whether it sends at least the best path of each neighboring AS.
+    sends_path_per_as: bool,
     /// An inbound route map that only adds 1 to the MED, as `export frr` writes it for `fewest_reflections`.
     reflection_counter: Option<&'a Statement<'a>>,
 }
@@ -35,6 +37,8 @@ pub(super) struct Overlay {
     /// The rows of `sessions.csv`, unless the routers form a full mesh.
     pub sessions: Option<Vec<([usize; 2], &'static str)>>,
     pub has_reflectors: bool,
+    /// Whether there is no full mesh, and each session has all paths.
+    pub has_add_path: bool,
     pub med_comparison: MedComparison,
     pub is_missing_med_worst: bool,
 }
@@ -92,6 +96,7 @@ impl<'a> Peerings<'a> {
             families: Vec::new(),
             client: None,
             sends_all_paths: true,
+            sends_path_per_as: true,
             reflection_counter: None,
         });
         for family in configuration.list_families(neighbor) {
@@ -102,7 +107,8 @@ impl<'a> Peerings<'a> {
             }
             peering.families.push(family);
             peering.client = peering.client.or(client);
-            peering.sends_all_paths &=
+            peering.sends_all_paths &= find_enabled("addpath-tx-all-paths").is_some();
+            peering.sends_path_per_as &=
                 find_enabled("addpath-tx-all-paths").or(find_enabled("addpath-tx-bestpath-per-AS")).is_some();
             match find_enabled("next-hop-self") {
                 None if has_external_sessions => statement.mark(Status::Approximated(
@@ -161,6 +167,7 @@ impl<'a> Peerings<'a> {
         let rows = rows.sorted().collect_vec();
         let has_reflectors = rows.iter().any(|(_, role)| *role == "client");
         let is_full_mesh = !has_reflectors && rows.len() == routers.len() * (routers.len() - 1) / 2;
+        let has_add_path = !is_full_mesh && !rows.is_empty() && self.peerings.values().all(|own| own.sends_all_paths);
 
         let speakers = routers
             .iter()
@@ -179,17 +186,17 @@ impl<'a> Peerings<'a> {
         };
         let med_comparison = match read_common_flag(&["bgp", "always-compare-med"]) {
             true => MedComparison::Always,
-            false if is_full_mesh => MedComparison::WithinAs,
+            false if is_full_mesh || has_add_path => MedComparison::WithinAs,
             false => MedComparison::Never,
         };
         let is_missing_med_worst = read_common_flag(&["bgp", "bestpath", "med", "missing-as-worst"]);
-        let sends_all_paths = self.peerings.values().all(|own| own.sends_all_paths);
+        let sends_path_per_as = self.peerings.values().all(|own| own.sends_path_per_as);
         let med_difference = match med_comparison {
-            MedComparison::WithinAs if !sends_all_paths => {
+            MedComparison::WithinAs if !sends_path_per_as => {
                 Some("each router compares the MEDs of all exits, as with add-path; without it, MEDs can oscillate")
             }
             MedComparison::Never => Some(
-                "received MEDs are not compared: without a full mesh or `bgp always-compare-med`, they can oscillate",
+                "received MEDs are not compared: without a full mesh, add-path or `bgp always-compare-med`, they can oscillate",
             ),
             _ => None,
         };
@@ -199,19 +206,29 @@ impl<'a> Peerings<'a> {
             .for_each(|((_, statement), reason)| statement.mark(Status::Approximated(reason)));
 
         let counts_reflections = has_reflectors
+            && !has_add_path
             && med_comparison == MedComparison::Always
             && self.peerings.values().all(|own| own.reflection_counter.is_some());
         for own in self.peerings.values().filter(|_| !counts_reflections) {
             own.reflection_counter.iter().for_each(|statement| statement.mark(UNSUPPORTED));
             let reason =
                 "fewer reflections rank before the IGP distance; in FRR they rank after it, which can oscillate";
-            own.client.iter().for_each(|statement| statement.mark(Status::Approximated(reason)));
+            own.client
+                .iter()
+                .filter(|_| !has_add_path)
+                .for_each(|statement| statement.mark(Status::Approximated(reason)));
         }
-        for own in self.peerings.values().filter(|own| own.sends_all_paths && !is_full_mesh) {
+        for own in self.peerings.values().filter(|own| own.sends_path_per_as && !is_full_mesh && !has_add_path) {
             own.statement.mark(Status::Approximated("the router advertises only its best route, without add-path"));
         }
         mark_cluster_ids(routers);
-        Overlay { sessions: (!is_full_mesh).then_some(rows), has_reflectors, med_comparison, is_missing_med_worst }
+        Overlay {
+            sessions: (!is_full_mesh).then_some(rows),
+            has_reflectors,
+            has_add_path,
+            med_comparison,
+            is_missing_med_worst,
+        }
     }
 }
 

@@ -267,6 +267,7 @@ impl Model<'_> {
         };
         let sent = format_items(["do { ", " }"], &[sent, "{ path: prepend router.asn }".to_owned()]);
         let arguments = match overlay.med_comparison {
+            _ if overlay.has_add_path => ", advertise = all",
             MedComparison::WithinAs => ", advertise = minimal",
             _ if overlay.has_reflectors => ", prefer = fewest_reflections",
             _ => "",

@@ -15,27 +15,28 @@ use crate::{
 #[derive(Clone, Copy)]
 pub(super) struct OverlayOutline {
     rules: OverlayRules,
-    requires_full_mesh: bool,
+    has_add_path: bool,
+    prefers_fewest_reflections: bool,
 }
 
 impl<'a> Checker<'a> {
     pub(super) fn outline_overlay(&mut self, term: Term<'a>, call: &'a Call) -> Option<(Body<'a>, Children<'a>)> {
         self.reject_block(term, call)?;
         let arguments = self.match_arguments(term, call, &["outer", "over", "advertise", "forward", "prefer"], 2)?;
-        let requires_full_mesh =
-            self.check_option(arguments[2], [("best", false), ("all", true), ("minimal", true)])?;
+        let has_add_path = self.check_option(arguments[2], [("best", false), ("all", true), ("minimal", true)])?;
         if self.check_option(arguments[3], [("hop_by_hop", false), ("tunnel", true)])? {
             let diagnostic = Diagnostic::error(arguments[3]?.span(), "tunnels are not supported");
             let note = "`hop_by_hop` selects the same routes. Under a full mesh, packets also take the same paths";
             return self.report_in(term, diagnostic.with_note(note));
         }
-        let ranks_reflections_first =
+        let prefers_fewest_reflections =
             self.check_option(arguments[4], [("nearest_exit", false), ("fewest_reflections", true)])?;
         self.sessions.has_overlay = true;
         let (span, outer) = (term.locate_span(call.callee.span), self.outline_algebra(arguments[0]?));
         // The prover rejects this, and then the network of the counterexample has reflectors.
-        let is_unsafe = self.sessions.within.is_some() && !requires_full_mesh;
-        if is_unsafe && ranks_reflections_first {
+        let is_unsafe = self.sessions.within.is_some() && !has_add_path;
+        let ranks_reflections_first = prefers_fewest_reflections || has_add_path;
+        if is_unsafe && prefers_fewest_reflections {
             let diagnostic = Diagnostic::error(arguments[4]?.span(), "this does not make `within` safe");
             return self.report_in(term, diagnostic.with_help(MED_REPAIRS));
         }
@@ -70,7 +71,7 @@ impl<'a> Checker<'a> {
             sessions,
             client_mark: self.signatures.len() - 1,
         };
-        Some((Body::Overlay(OverlayOutline { rules, requires_full_mesh }), vec![outer, igp]))
+        Some((Body::Overlay(OverlayOutline { rules, has_add_path, prefers_fewest_reflections }), vec![outer, igp]))
     }
 
     pub(super) fn outline_within(&mut self, term: Term<'a>, call: &'a Call) -> Option<(Body<'a>, Children<'a>)> {
@@ -118,7 +119,7 @@ impl<'a> Checker<'a> {
     }
 
     pub(super) fn complete_overlay(&mut self, outline: Outline<'a>, arguments: OverlayOutline) -> Option<Algebra> {
-        let OverlayOutline { rules, requires_full_mesh } = arguments;
+        let OverlayOutline { rules, has_add_path, prefers_fewest_reflections } = arguments;
         let mut children = self.check_each(outline.children, |checker, child| checker.complete_algebra(child?))?;
         let (igp, outer) = (children.pop()?, children.pop()?);
         if let Some((_, node)) = outer.find_multipath().or(igp.find_multipath()) {
@@ -127,11 +128,15 @@ impl<'a> Checker<'a> {
         }
         let (metric, is_kept) = (self.check_igp(&igp), self.require_kept_routes(&outer, rules.span));
         let within = self.complete_within(&outer, rules);
+        let ranks_after_med = within.flatten().is_some_and(|within| {
+            (within.med + 1..rules.sessions).any(|id| !self.signatures[id].kind.is_unranked_set())
+        });
         let overlay = Overlay {
             distance: igp.components.start,
             exit: igp.components.end,
             metric: metric?,
-            requires_full_mesh,
+            has_add_path,
+            requires_full_mesh: has_add_path && (prefers_fewest_reflections || ranks_after_med),
             within: within?,
         };
         is_kept?;

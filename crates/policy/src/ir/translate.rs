@@ -339,6 +339,14 @@ impl Translator {
         updates.into_iter().map(Statement::Update).collect()
     }
 
+    /// Returns the rank, which is `None` for `absent`, and the set of the register that holds `value` of `component`.
+    pub fn translate_weight(&self, component: &Component, value: &ComponentValue) -> (Option<Rank>, Vec<Member>) {
+        let mut members = Vec::from_iter(value.list_members().map(|member| self.get_member(component, member)));
+        members.sort_unstable();
+        members.dedup();
+        ((*value != ComponentValue::Absent).then(|| component.rank_value(value) - 1), members)
+    }
+
     /// Returns the member that `value` stands for in the set or sequence `component`.
     pub fn get_member(&self, component: &Component, value: Value) -> Member {
         self.resolve_member(
