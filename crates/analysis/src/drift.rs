@@ -200,6 +200,13 @@ impl Comparer<'_> {
             own_weight.is_ok_and(|weight| weight.0[STAGE] == ComponentValue::Scalar(ANNOUNCED))
         });
         let exit = routers.next().filter(|_| is_external);
+        if let Some(bound) = self.evaluator.bindings.find_add_path_overlay()
+            && let ComponentValue::Scalar(index) = weight.0[bound.overlay.exit]
+            && weight.0[bound.overlay.session_count()] != ComponentValue::Scalar(0)
+        {
+            // The path does not lead to the exit.
+            return Some(SimulatedRoute { exit: RouterId(index as u32), neighbor: None, weight });
+        }
         Some(SimulatedRoute { exit: exit.unwrap_or(origin), neighbor: exit.map(|_| origin), weight })
     }
 

@@ -219,6 +219,20 @@ fn link_failure_leaves_the_session_of_its_routers_up() {
 }
 
 #[test]
+fn prefix_is_withdrawn_only_on_a_session_with_an_external_router() {
+    let network = write_line(ALIGNED);
+    let policy = write_policy(&network, FEWEST);
+    for (routers, status, message) in
+        [("larch fjord", 0, "passed"), ("fjord glen", 2, "events.txt:1: under an `overlay`")]
+    {
+        let events = write_file(&network, "events.txt", format!("withdraw 198.51.100.0/24 {routers}"));
+        let output = run_command(&[&"simulate", &policy, &"--network", &network.path(), &"--events", &events]);
+        let output = output.assert_status(status);
+        assert_contains(&(output.stdout + &output.stderr), message);
+    }
+}
+
+#[test]
 fn med_eliminates_only_a_route_of_the_same_as() {
     let network = write_star();
     let policy = write_policy(&network, MINIMAL);

@@ -99,6 +99,15 @@ impl Bindings {
         self.find_session_overlay().filter(|bound| bound.overlay.has_add_path)
     }
 
+    /// Whether an event can withdraw a prefix over `arc`. Under an overlay, that needs an external router: a link between
+    /// internal ones stands for no single session.
+    #[inline]
+    pub fn permits_withdrawal(&self, network: &Network, arc: ArcId) -> bool {
+        self.overlay().is_none_or(|bound| {
+            bound.is_external(network.get_receiver(arc)) || bound.is_external(network.get_sender(arc))
+        })
+    }
+
     /// Returns the bindings with which an extension depends only on its own route and arc.
     pub fn without_overlay(mut self) -> Self {
         self.overlay = None;

@@ -42,7 +42,8 @@ impl Context for ArcContext<'_> {
     }
 
     fn complete_extension(&self, mut weight: Weight) -> Result<Weight, Prohibition> {
-        if self.network.is_withdrawn(&self.prefix, self.arc) {
+        if self.network.is_withdrawn(&self.prefix, self.arc) && self.bindings.permits_withdrawal(self.network, self.arc)
+        {
             return Err(SESSION_WITHDRAWAL);
         }
         let extend = |weight: &Weight, context: &ReceiveContext| self.program.extend(weight, context);

@@ -89,6 +89,8 @@ pub enum Problem {
     MisplacedRelation { router: String, neighbor: String, relation: &'static str, column: String },
     #[error("the internal routers {router:?} and {neighbor:?} differ in {column}, but an `overlay` is one AS")]
     SeveralAses { router: String, neighbor: String, column: String },
+    #[error("under an `overlay`, a prefix can be withdrawn only on a session with an external router")]
+    InternalWithdrawal,
     #[error("an AS is its own indirect provider, so `hierarchy` may not settle: {0}")]
     ProviderCycle(String),
     #[error("a chain of providers has more than {} ASes, the limit of `hierarchy`", metaroute_policy::LEVEL_COUNT)]

@@ -102,6 +102,15 @@ impl EventScript {
                 validate_step(&step.kind, &mut network, &mut programs, &is_accepted)
                     .map_err(|problem| problem.locate(&self.file, step.line))?;
             }
+            if phase
+                .steps
+                .iter()
+                .any(|step| matches!(step.kind, ScriptLineKind::Event(Event::WithdrawOnSession { .. })))
+            {
+                for program in programs.iter().filter(|program| program.find_overlay().is_some()) {
+                    reject_internal_withdrawals(&network, program, phase, &self.file)?;
+                }
+            }
             // Only the whole state shows whether the events exceeded the capacity of a symbol attribute.
             if phase.steps.iter().any(|step| get_assignments(&step.kind).is_some()) {
                 programs.iter().try_for_each(|program| network.bind(program).map(drop))?;
@@ -109,6 +118,25 @@ impl EventScript {
         }
         Ok(())
     }
+}
+
+/// `program` has an overlay, and `network` the events of `phase`.
+fn reject_internal_withdrawals(
+    network: &Network,
+    program: &Program,
+    phase: &Phase,
+    file: &str,
+) -> Result<(), NetworkError> {
+    let bindings = network.bind_declarations(program, None)?;
+    for step in &phase.steps {
+        if let ScriptLineKind::Event(Event::WithdrawOnSession { router, neighbor, .. }) = &step.kind
+            && let (Some(sender), Some(receiver)) = (network.find_router(router), network.find_router(neighbor))
+            && !network.find_arcs(receiver, sender).iter().all(|&arc| bindings.permits_withdrawal(network, arc))
+        {
+            return Err(Problem::InternalWithdrawal.locate(file, step.line));
+        }
+    }
+    Ok(())
 }
 
 fn create_rollout_error(path: &str, error: impl Display) -> Problem {

@@ -154,13 +154,15 @@ impl OverlayCase {
             read_number(network.get_router_attribute(network.get_sender(link.forward_arc()), "asn")),
         );
         let path = if asn == OWN_AS { String::new() } else { format!("as_path={asn} med={}", rng.random_range(0..3)) };
-        let event = match rng.random_range(0..10) {
+        let event = match rng.random_range(0..12) {
             0 | 1 => format!("link-down {router} {neighbor}"),
             2 => format!("link-up {router} {neighbor}"),
             3 | 4 => format!("link-set {router} {neighbor} metric={number} other_metric={}", 5 - number),
             5 => format!("router-crash {router}"),
             6 => format!("router-restart {router}"),
             7 => format!("withdraw {} {neighbor}", network.prefixes().choose(rng).unwrap()),
+            8 => format!("withdraw {} {neighbor} {router}", network.prefixes().choose(rng).unwrap()),
+            9 => format!("withdraw {} {router} {neighbor}", network.prefixes().choose(rng).unwrap()),
             _ => format!("announce 10.0.{number}.0/24 {neighbor} {path}"),
         };
         self.network.apply(&event.parse().unwrap()).unwrap();
@@ -449,7 +451,8 @@ impl Solver<'_> {
             let is_denied = path.contains(&self.case.options.denied_as)
                 || is_listed && network.get_router_name(origination.router) == "x0";
             for &arc in network.find_arcs(exit, origination.router) {
-                if network.is_arc_up(arc) && !is_internal(network, origination.router) && !is_denied {
+                let is_offered = network.is_arc_up(arc) && !network.is_withdrawn(&network.get_prefix(destination), arc);
+                if is_offered && !is_internal(network, origination.router) && !is_denied {
                     let med = network
                         .get_link_attribute(arc, "med")
                         .or(network.get_origination_attribute(origination, "med"));
@@ -552,7 +555,8 @@ impl Solver<'_> {
             let is_suppressed = self.is_suppressed
                 && (network.get_router_name(sender), &*network.get_prefix(destination).to_string())
                     == ("r1", CONDITIONAL_PREFIX);
-            (!is_valley && !is_suppressed).then_some((route.path.len(), arc))
+            (!is_valley && !is_suppressed && !network.is_withdrawn(&network.get_prefix(destination), arc))
+                .then_some((route.path.len(), arc))
         };
         let offers = network.get_incoming_arcs(router).iter().filter_map(find_offer).min_set_by_key(|offer| offer.0);
         let arcs = self.select_arcs(offers.into_iter().map(|offer| offer.1));

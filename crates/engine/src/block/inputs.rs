@@ -103,6 +103,7 @@ impl Block {
         }
         for (lane, &class) in class_ids.iter().enumerate().filter(|_| network.has_session_withdrawals()) {
             let arcs = network.list_withdrawn_arcs(classes.get_destinations(class)[0]);
+            let arcs = arcs.filter(|&arc| model.bindings().permits_withdrawal(network, arc));
             inputs.eliminations.extend(arcs.map(|arc| (arc, 1 << lane)));
         }
         let sets = inputs.sets.get_mut();
