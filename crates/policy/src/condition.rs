@@ -126,17 +126,26 @@ impl Action {
     /// It omits the branches that then make no difference.
     pub(crate) fn replace_leaves(&self, replace: &mut impl FnMut(&Self) -> Self) -> Self {
         match self {
-            Self::If { branches, otherwise } => {
-                let otherwise = otherwise.replace_leaves(replace);
-                let branches = branches.iter().map(|(test, action)| (test.clone(), action.replace_leaves(replace)));
-                let mut branches = branches.collect_vec();
+            Self::If { .. } | Self::Match { .. } => {
+                self.replace_branches(self.list_children().map(|child| child.replace_leaves(replace)))
+            }
+            Self::Steps(_) | Self::Apply(..) => replace(self),
+        }
+    }
+
+    /// Returns this `if` or `match` with `children` for those of [`Self::list_children`], without the branches that then make
+    /// no difference.
+    pub(crate) fn replace_branches(&self, mut children: impl Iterator<Item = Self>) -> Self {
+        match self {
+            Self::If { branches, .. } => {
+                let mut branches = branches.iter().map(|(test, _)| test.clone()).zip(&mut children).collect_vec();
+                let otherwise = children.next().expect("an `if` has a last child");
                 while branches.pop_if(|(_, action)| action.is_same_operation(&otherwise)).is_some() {}
                 Self::build_first_match(branches, |branch| &branch.0, otherwise)
             }
-            Self::Match { operand, arms, default } => {
-                let mut arms =
-                    arms.iter().map(|(value, action)| (*value, action.replace_leaves(replace))).collect_vec();
-                let default = default.as_ref().map(|action| action.replace_leaves(replace));
+            Self::Match { operand, arms, .. } => {
+                let mut arms = arms.iter().map(|(value, _)| *value).zip(&mut children).collect_vec();
+                let default = children.next();
                 let usual = default.as_ref().unwrap_or_else(|| &arms[0].1).clone();
                 if arms.iter().all(|(_, action)| action.is_same_operation(&usual)) {
                     return usual;
@@ -144,7 +153,7 @@ impl Action {
                 arms.retain(|(_, action)| default.is_none() || !action.is_same_operation(&usual));
                 Self::Match { operand: *operand, arms: arms.into(), default: default.map(Arc::new) }
             }
-            Self::Steps(_) | Self::Apply(..) => replace(self),
+            Self::Steps(_) | Self::Apply(..) => unreachable!("the action has no branches"),
         }
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::SystemTime;
 
+use indexmap::IndexMap;
 use itertools::Itertools;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -286,6 +287,8 @@ type LoadFile<'a> = &'a (dyn Fn(PathBuf, FileKind) -> Result<LoadedFile, String>
 /// Follows the references of a root file.
 struct Loader {
     sources: Sources,
+    /// They move to `sources` at the end, because an ordered map is built faster at once.
+    files: IndexMap<String, SourceText, foldhash::fast::RandomState>,
     /// By the key of the module.
     references: Vec<(String, References)>,
 }
@@ -296,7 +299,7 @@ impl Loader {
         let root = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let mut sources = Sources::from_texts(&root, Default::default());
         sources.directory = path.parent().unwrap_or(path).to_owned();
-        let mut loader = Self { sources, references: Vec::new() };
+        let mut loader = Self { sources, files: IndexMap::default(), references: Vec::new() };
         let is_large = text.len() >= MIN_PARALLEL_BYTES || list_paths("", &text).next().is_some();
         run_in_pool(is_large, || {
             let pending = loader.add_file(root, LoadedFile::new(text.into(), FileKind::Module));
@@ -310,22 +313,22 @@ impl Loader {
         let references = file.references.iter().flat_map(|references| references.iter());
         let dependencies = references.map(|(path, kind)| (join_path(&name, path), *kind)).collect_vec();
         self.references.extend((!dependencies.is_empty()).then(|| (name.clone(), file.references)));
-        self.sources.files.entry(name).or_insert(file.text);
+        self.files.entry(name).or_insert(file.text);
         dependencies
     }
 
     /// Reads the files of each level of imports in parallel, until a size limit is exceeded.
     fn load_dependencies(&mut self, mut pending: Vec<(String, FileKind)>, load_file: LoadFile) {
-        let (byte_count, mut data_files) = (AtomicUsize::new(self.sources.count_bytes()), Vec::new());
+        let (byte_count, mut data_files) = (AtomicUsize::new(self.files[0].len()), Vec::new());
         let mut exports = Vec::new();
         while !pending.is_empty() || !data_files.is_empty() {
             // Data files name no others, so all of them form the last level.
             data_files.extend(pending.extract_if(.., |(_, kind)| *kind != FileKind::Module));
             let level = std::mem::take(if pending.is_empty() { &mut data_files } else { &mut pending });
-            let level =
-                level.into_iter().sorted_unstable().dedup().filter(|(name, _)| !self.sources.files.contains_key(name));
-            let mut level: Vec<_> =
-                level.take((MAX_FILE_COUNT + 1).saturating_sub(self.sources.count_files())).collect();
+            let level = level.into_iter().sorted_unstable().dedup().filter(|(name, _)| !self.files.contains_key(name));
+            let mut level: Vec<_> = level
+                .take((MAX_FILE_COUNT + 1).saturating_sub(self.files.len() + self.sources.read_errors.len()))
+                .collect();
             // An RPKI export takes longest, so it starts first.
             level.sort_by_key(|(_, kind)| *kind != FileKind::Vrps);
             let load_entry = |(name, kind): (String, FileKind)| {
@@ -344,6 +347,7 @@ impl Loader {
                 }
             }
         }
+        self.sources.files = self.files.drain(..).collect();
         if !exports.is_empty() {
             let byte_count = self.sources.count_bytes();
             get_or_compute(&self.sources.files, || LoadedExports { _exports: exports, byte_count });
@@ -352,7 +356,7 @@ impl Loader {
 
     /// Replaces with an error each key that is another file on disk than the path from which [`join_path`] made it.
     fn check_links(self) -> Sources {
-        let Self { mut sources, references } = self;
+        let Self { mut sources, references, .. } = self;
         // Most paths leave the same few directories in the same way.
         let mut is_plain_by_steps = foldhash::HashMap::default();
         for (module, references) in &references {

@@ -51,7 +51,9 @@ use crate::load::FileKind;
 use crate::parsed_files::ParsedFile;
 use crate::syntax::SyntaxSize;
 use crate::syntax::ast::{ExprKind, Module};
-use crate::{Algebra, Analysis, ComponentId, Diagnostic, Operand, Policy, Program, Reference, Scope, Sources, Span};
+use crate::{
+    Algebra, Analysis, ComponentId, Diagnostic, NodeCache, Operand, Policy, Program, Reference, Scope, Sources, Span,
+};
 use allow_list::AllowLists;
 use base::Signature;
 use boundary::Sessions;
@@ -115,6 +117,7 @@ struct Checker<'a> {
     /// `None` unless the caller needs them.
     references: Option<HashSet<Reference>>,
     tracer: Tracer,
+    node_cache: NodeCache,
     /// The component whose actions are being checked.
     component: Option<ComponentId>,
     /// Those around that component, the outermost first.
@@ -160,7 +163,13 @@ pub(crate) fn check_modules(
     warnings.extend(checker.check_unused_definitions(unused));
     let errors = checker.diagnostics.into_sorted();
     let data_files = checker.data_files.into_values().flatten().collect_vec();
-    let parts = Arc::new((modules.clone(), data_files, checker.tracer.retained, checker.definitions.retain_index()));
+    let parts = Arc::new((
+        modules.clone(),
+        data_files,
+        checker.tracer.retained,
+        checker.definitions.retain_index(),
+        checker.node_cache,
+    ));
     let policy = declaration.zip(algebra).filter(|_| errors.is_empty()).map(|(declaration, algebra)| {
         let (components, denials) = algebra.flatten();
         let multipath = algebra.find_multipath().map(|(multipath, _)| multipath);
@@ -209,6 +218,7 @@ impl<'a> Checker<'a> {
             bindings: BTreeMap::new(),
             references: None,
             tracer: Tracer::default(),
+            node_cache: NodeCache::default(),
             component: None,
             route_maps: Vec::new(),
             route_rules: RouteRules::default(),

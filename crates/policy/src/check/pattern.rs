@@ -28,6 +28,15 @@ impl Relocate for Pattern {
     }
 }
 
+/// Returns a number of first `patterns` that are known to be distinct from all others, and that no check needs. The rows of a
+/// generated table usually ascend, and end with `_`.
+fn count_regular_patterns(patterns: &[Pattern]) -> usize {
+    let [rows @ .., Pattern { value: Some(None), .. }] = patterns else { return 0 };
+    let is_ascending = rows.is_sorted_by(|left, right| left.value > Some(None) && left.value < right.value);
+    // The last row may be that for `absent`.
+    if is_ascending { rows.len().saturating_sub(1) } else { 0 }
+}
+
 impl<'a> Checker<'a> {
     /// Checks that the patterns of `rows` are distinct and cover `subject`, and `absent` if the matched `operand` is optional.
     /// `check_result` is also told whether its row is the one for `absent`.
@@ -49,15 +58,16 @@ impl<'a> Checker<'a> {
             };
             Some(Pattern { value, is_symbol, span: pattern.span() })
         })?;
-        let mut spans = HashMap::with_capacity_and_hasher(patterns.len(), Default::default());
-        let patterns = self.check_each(patterns, |checker, Pattern { value, span, .. }| {
-            if let Some(&default) = spans.get(&None) {
-                let diagnostic = Diagnostic::error(span, "unreachable pattern");
-                return checker.report_in(term, diagnostic.with_related(default, "this matches every value"));
-            }
-            spans.insert(value?, span).map_or(value, |first| checker.report_duplicate("pattern", span, first))
-        });
-        let patterns = patterns.filter(|_| self.check_coverage(term, &spans, subject, is_optional).is_some());
+        let mut spans = HashMap::default();
+        let is_valid =
+            self.check_each(&patterns[count_regular_patterns(&patterns)..], |checker, &Pattern { value, span, .. }| {
+                if let Some(&default) = spans.get(&None) {
+                    let diagnostic = Diagnostic::error(span, "unreachable pattern");
+                    return checker.report_in(term, diagnostic.with_related(default, "this matches every value"));
+                }
+                spans.insert(value?, span).map_or(Some(()), |first| checker.report_duplicate("pattern", span, first))
+            });
+        let is_valid = is_valid.and_then(|_| self.check_coverage(term, &spans, subject, is_optional));
         let absent_span = spans.get(&Some(ABSENT)).or(spans.get(&None)).filter(|_| is_optional);
         let absent_pattern = absent_span.map(|&span| self.files.get_text(span));
         let results = self.check_items(term, rows, (operand, &absent_pattern), |checker, term, (pattern, result)| {
@@ -66,9 +76,9 @@ impl<'a> Checker<'a> {
                 .is_some_and(|text| *text == checker.files.get_text(term.locate_span(pattern.span)));
             check_result(checker, term.with_expression(result), is_for_absent)
         });
-        let (mut listed, mut default) = (Vec::with_capacity(spans.len()), None);
-        for (pattern, result) in patterns?.into_iter().zip(results?) {
-            match pattern {
+        let (mut listed, mut default) = (Vec::with_capacity(patterns.len()), None);
+        for (pattern, result) in patterns.iter().zip(is_valid.and(results)?) {
+            match pattern.value? {
                 Some(value) => listed.push((value, result)),
                 None => default = Some(result),
             }

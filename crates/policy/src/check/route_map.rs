@@ -9,7 +9,7 @@ use super::outline::{Body, Children, Outline};
 use super::{Checker, Phase, Term};
 use crate::syntax::Items;
 use crate::syntax::ast::{Call, Expr, ExprKind};
-use crate::{Action, Algebra, ComponentId, Diagnostic, Direction, Operation};
+use crate::{Action, Algebra, ComponentId, Diagnostic, Direction, NodeCache, Operation};
 
 #[derive(Clone, Copy)]
 pub(super) struct RouteMap<'a> {
@@ -86,7 +86,8 @@ impl<'a> Checker<'a> {
             }
         });
         self.phase = Phase::Extend;
-        let (extend, actions) = (extend?, actions?.iter().map(remove_idle_rules).collect::<Vec<_>>());
+        let (extend, actions) =
+            (extend?, actions?.iter().map(|action| remove_idle_rules(action, &self.node_cache)).collect::<Vec<_>>());
         if actions.iter().all(Action::is_keep) {
             return Some(extend);
         }
@@ -141,15 +142,22 @@ impl<'a> Checker<'a> {
 }
 
 /// Returns `action` without the rules that only concern other components, unless they shadow a later rule.
-fn remove_idle_rules(action: &Action) -> Action {
-    action.replace_leaves(&mut |leaf| match leaf {
-        Action::Steps(steps) => {
-            let span = leaf.list_descendants().find_map(|action| match action {
+fn remove_idle_rules(action: &Action, cache: &NodeCache) -> Action {
+    struct ActiveRules(Action);
+    let results =
+        cache.load_results(action.list_children(), ((), |_| 0), |child| ActiveRules(remove_idle_rules(child, cache)));
+    let children = action.list_children().enumerate().map(|(index, child)| {
+        results.get_result(index).map_or_else(|| remove_idle_rules(child, cache), |result| result.0.clone())
+    });
+    match action {
+        Action::Apply(..) => action.clone(),
+        Action::Steps(_) => {
+            let span = action.list_descendants().find_map(|action| match action {
                 Action::Apply(_, span) => Some(*span),
                 _ => None,
             });
-            Action::build_steps(steps.iter().map(remove_idle_rules), span.expect("an action has an operation"))
+            Action::build_steps(children, span.expect("an action has an operation"))
         }
-        _ => leaf.clone(),
-    })
+        _ => action.replace_branches(children),
+    }
 }
