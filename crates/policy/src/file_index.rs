@@ -89,8 +89,7 @@ mod tests {
         /// Loads the policy as a command does that starts `delay_seconds` from now.
         fn load_after(&self, delay_seconds: u64) -> Sources {
             let now = SystemTime::now() + Duration::from_secs(delay_seconds);
-            Sources::load_from_index(&self.get_path("main.mr"), FileIndex::open(&self.get_path("cache/index"), now))
-                .unwrap()
+            Sources::load_from_index(&self.get_path("main.mr"), &self.get_path("cache/index"), now).unwrap()
         }
 
         fn assert_equals_plain_load(&self, sources: &Sources) {

@@ -5,8 +5,8 @@ use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use indexmap::IndexMap;
@@ -100,7 +100,10 @@ impl LoadedFile {
     fn new(text: SourceText, kind: FileKind) -> Self {
         let load_references = || (kind == FileKind::Module).then(|| text.load_references().clone());
         // Every use of the sources needs the hashes, and here they are computed in parallel.
-        let (references, ()) = rayon::join(load_references, || text.hash_in_parallel());
+        let references = match text.chunks() {
+            [chunk] => (load_references(), chunk.id()).0,
+            _ => rayon::join(load_references, || text.hash_in_parallel()).0,
+        };
         Self { text, references, export: None }
     }
 }
@@ -178,12 +181,18 @@ impl Sources {
     /// As [`Sources::load`], but a file that has not changed since an earlier call with the same `index_path` is read only
     /// when its text is needed: see [`SourceText::load_text`].
     pub fn load_indexed(path: &Path, index_path: &Path) -> Result<Self, LoadError> {
-        Self::load_from_index(path, FileIndex::open(index_path, SystemTime::now()))
+        Self::load_from_index(path, index_path, SystemTime::now())
     }
 
-    pub(crate) fn load_from_index(path: &Path, index: FileIndex) -> Result<Self, LoadError> {
-        let loader = Loader::load_root(path, read_source_file(path), &|path, kind| index.load_file(path, kind))?;
-        index.save();
+    pub(crate) fn load_from_index(path: &Path, index_path: &Path, now: SystemTime) -> Result<Self, LoadError> {
+        let index = OnceLock::new();
+        let open_index = || index.get_or_init(|| FileIndex::open(index_path, now));
+        // The index is decoded while the root file is read.
+        let loader = std::thread::scope(|scope| {
+            scope.spawn(open_index);
+            Loader::load_root(path, read_source_file(path), &|path, kind| open_index().load_file(path, kind))
+        })?;
+        index.into_inner().into_iter().for_each(FileIndex::save);
         Ok(loader.check_links())
     }
 

@@ -91,8 +91,10 @@ impl ComparisonOutput {
     }
 
     pub(crate) fn find_causes(&mut self, finder: CauseFinder) {
-        self.diff.iter_mut().for_each(|diff| diff.explain_samples(&finder));
-        self.traffic.iter_mut().for_each(|traffic| traffic.explain_moves(&finder));
+        rayon::join(
+            || self.diff.iter_mut().for_each(|diff| diff.explain_samples(&finder)),
+            || self.traffic.iter_mut().for_each(|traffic| traffic.explain_moves(&finder)),
+        );
         count_rejected_originations(
             finder.get_evaluator(NEW),
             self.unused_originations.drain(..),

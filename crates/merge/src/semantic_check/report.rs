@@ -155,7 +155,8 @@ impl Evidence {
             let item_score = line.items.iter().map(|item| self.score_text(&item.text) + usize::from(has_action)).max();
             let other_items = if line.is_added { &other_edit.added } else { &other_edit.removed };
             let is_own = item_score > Some(0) && line.items.iter().any(|item| !other_items.contains(&item.hash));
-            (is_own, item_score, self.score_text(&line.excerpt.text), line.is_added)
+            let file_score = self.score_text(&line.file.replace(['/', '.'], " "));
+            (is_own, item_score, self.score_text(&line.excerpt.text) + file_score, line.is_added)
         };
         let mut line = diff.lines.iter().rev().max_by_key(|line| score_line(line))?.clone();
         let score_item = |item: &Item| self.score_text(&item.text);
