@@ -6,7 +6,7 @@ use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 
 use bytes::Bytes;
 use metaroute_policy::{TextChunk, hash_content};
@@ -76,11 +76,26 @@ impl Blob {
 
     /// Builds the tree of `value`, and keeps `value` for [`Self::decode_shared`].
     pub fn from_value(value: impl SharedValue) -> Self {
-        Self::from_arc(Arc::new(value))
+        Self::build_with_value(Arc::new(value))
     }
 
-    /// As [`Self::from_value`], without a copy.
-    pub fn from_arc(value: Arc<impl SharedValue>) -> Self {
+    /// As [`Self::from_value`], without a copy. It takes no time while an earlier result for `value` is in memory.
+    pub fn from_arc<T: SharedValue>(value: Arc<T>) -> Self {
+        static RESULTS: Mutex<Vec<(usize, Weak<Node>)>> = Mutex::new(Vec::new());
+        let lock_results = || RESULTS.lock().unwrap_or_else(PoisonError::into_inner);
+        // A blob keeps its value, so no other value has that address.
+        let address = Arc::as_ptr(&value).addr();
+        let earlier = lock_results().iter().filter(|result| result.0 == address).find_map(|result| result.1.upgrade());
+        earlier.map(Self).unwrap_or_else(|| {
+            let blob = Self::build_with_value(value);
+            let mut results = lock_results();
+            results.retain(|result| result.1.strong_count() > 0);
+            results.push((address, Arc::downgrade(&blob.0)));
+            blob
+        })
+    }
+
+    fn build_with_value(value: Arc<impl SharedValue>) -> Self {
         let blob = value.build_tree();
         blob.0.value.get_or_init(|| Box::new(Some(value)));
         blob

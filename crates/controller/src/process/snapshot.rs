@@ -3,10 +3,10 @@
 use super::Controller;
 use crate::history::HistoryReader;
 use crate::leader::{Intent, Request, Response};
-use crate::resolution::{Edit, MergedEdit, run_in_parallel};
+use crate::resolution::{Content, Edit, MergedEdit, run_in_parallel};
 use crate::state::State;
 use metaroute_api::{ApiError, ApiResult, Caller, run_computation};
-use metaroute_policy::{Sources, catch_panic, time_stage};
+use metaroute_policy::{CompilationPin, Sources, catch_panic, time_stage};
 use metaroute_protocol::{Blob, Verdict, VerdictState};
 use std::sync::{Arc, MutexGuard, PoisonError, Weak};
 
@@ -47,13 +47,14 @@ impl Snapshot {
     pub(super) fn resolve_edit(&self, edit: Edit) -> ApiResult<ResolvedEdit> {
         let merged = edit.merge_into(self.get_history(), self.intent.version)?;
         let policy = merged.policy.load_value()?.clone();
-        let pin = metaroute_policy::CompilationPin::new(&policy);
+        let pin = CompilationPin::new(&policy);
         let prove = || merged.prove_before_merge_check(self.get_history());
         // The plan of a job needs the compiled policy as a blob.
         let encode_policy =
             || catch_panic(|| merged.refusal.is_none().then(|| merged.policy.load_blob().compile_policy()));
         let (verdict, _) = time_stage("leader: plan the job", || run_in_parallel(prove, encode_policy))?;
         let (verdict, inventory) = (verdict?, merged.inventory.clone());
+        let pin = (pin, merged.policy.clone());
         let merge_check = (verdict.state == VerdictState::Passed && merged.needs_merge_check())
             .then(|| MergeCheck { snapshot: self.clone(), merged });
         Ok(ResolvedEdit { policy, pin, inventory, verdict, merge_check })
@@ -91,10 +92,12 @@ impl MergeCheck {
     }
 }
 
+/// The plan of a job and the causes in its report need the compiled policy again, and its blob.
+pub(super) type PolicyPin = (CompilationPin, Content<Sources>);
+
 pub(super) struct ResolvedEdit {
     pub(super) policy: Arc<Sources>,
-    /// The plan of a job and the causes in its report need the compiled policy again.
-    pub(super) pin: metaroute_policy::CompilationPin,
+    pub(super) pin: PolicyPin,
     /// `None` keeps the snapshot's.
     pub(super) inventory: Option<Blob>,
     /// `passed` if a job may start.

@@ -1,6 +1,6 @@
 //! `verify`: a dry run, and the log entry that archives its verdict.
 
-use super::snapshot::{MergeCheck, ResolvedEdit, Snapshot};
+use super::snapshot::{MergeCheck, PolicyPin, ResolvedEdit, Snapshot};
 use super::{
     Controller,
     metrics::record_timings,
@@ -11,7 +11,7 @@ use crate::resolution::Edit;
 use crate::state::{Change, Command, compress_verdict};
 use futures_util::FutureExt;
 use metaroute_api::{ApiError, ApiResult, Caller, Validate, check_policy, run_computation};
-use metaroute_policy::{CompilationPin, Timings, time_stage};
+use metaroute_policy::{Timings, time_stage};
 use metaroute_protocol::{Timestamp, Verdict, VerdictState, VerifyRequest, generate_request_id};
 use std::{sync::Arc, time::Instant};
 use tokio::sync::oneshot;
@@ -105,7 +105,7 @@ struct PlannedVerdict {
     step: ApiResult<Step>,
     merge_check: Option<MergeCheck>,
     edit: Option<JudgedEdit>,
-    _pin: CompilationPin,
+    _pin: PolicyPin,
 }
 
 /// The verdict so far, and the dry run that completes it unless it is final.

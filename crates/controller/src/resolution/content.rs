@@ -36,7 +36,7 @@ impl<P: Part> Content<P> {
     }
 
     pub(crate) fn load_blob(&self) -> &Blob {
-        self.blob.get_or_init(|| Blob::from_value(P::clone(self.value.get().expect("a content has one of its forms"))))
+        self.blob.get_or_init(|| Blob::from_arc(self.value.get().expect("a content has one of its forms").clone()))
     }
 
     /// Different blobs can have equal values, such as those of two releases.
