@@ -93,8 +93,7 @@ impl<'a, P: RowProblem> CsvFile<'a, P> {
         if file.delimiter == b',' {
             // `mbps` is the only required column that holds a number.
             let key_indexes = file.required_indexes.iter().copied().filter(|&index| file.columns[index] != "mbps");
-            file.number_layout =
-                Some(NumberLayout::new(&file.columns, &key_indexes.collect_vec(), file.list_records()));
+            file.number_layout = Some(NumberLayout::new(&file.columns, &key_indexes.collect_vec()));
         }
         Ok(file)
     }

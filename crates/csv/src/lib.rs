@@ -27,9 +27,9 @@ pub enum CsvProblem {
     SplitNumber(String),
     /// A warning: see [`CsvFile::list_warnings`].
     #[error(
-        "{text} is read as two cells, but {column} has no other number; write one number without the comma, or two in quotes"
+        "{0} is read as two cells, but the row also fits the file with one number; write that without the comma, or two in quotes"
     )]
-    PossibleSplitNumber { text: String, column: String },
+    PossibleSplitNumber(String),
     /// A warning too.
     #[error(
         "a pair of quotes joins several lines into one cell; remove the quotes if they are rows, or else quote every cell of the row"

@@ -59,13 +59,19 @@ fn a_number_with_an_unquoted_comma_is_refused() {
         ("delay_us,reverse_delay_us\na,b,1,500,\na,b,7,8", "1,500"),
         ("delay_us,reverse_delay_us\na,b,12,000", "12,000"),
         ("delay_us,owner\na,b,1,5,\na,b,7,", "1,5"),
+        // Another row omits its empty cells, so this one may too.
+        ("delay_us,metric\na,b,1,500\na,b,2", "1,500"),
+        ("delay_us,metric\na,b,1,500\na,b,2\na,b,400,7", "1,500"),
+        ("delay_us,bandwidth_mbps,metric\na,b,1,500,40\na,b,2,10\na,b,400,10,7", "1,500"),
     ] {
         let message = parse_links(links).unwrap_err();
         assert!(message.starts_with(&format!("links.csv:2: {number} may be one number")), "{links}: {message}");
     }
-    for links in
-        ["delay_us,metric\na,b,1,500\na,b,2", "delay_us,notes\na,b,1, 500", "delay_us,metric\na,b,1,500,\na,b,2,3,"]
-    {
+    for links in [
+        "delay_us,metric,note\na,b,1,500,new\na,b,2,7",
+        "delay_us,notes\na,b,1, 500",
+        "delay_us,metric\na,b,1,500,\na,b,2,3,",
+    ] {
         assert_eq!(parse_links(links).unwrap().get_link_attribute(ArcId(0), "delay_us"), Some("1"), "{links}");
     }
 }
@@ -176,11 +182,11 @@ fn written_cell_may_have_lines_that_resemble_rows() {
 }
 
 #[test]
-fn a_split_number_before_an_empty_column_is_not_silently_misread() {
+fn a_split_number_before_an_optional_column_is_not_silently_misread() {
     let list_warnings = |network: &Network| Vec::from_iter(network.list_file_warnings());
     let files = NetworkFiles {
-        routers: "name,rack,floor\na,1,500\nb,2".to_owned(),
-        links: "router,neighbor,delay_us,metric\na,b,1,500\na,b,400,\na,b,2,500".to_owned(),
+        routers: "name,rack,floor\na,1,500\nb,2,".to_owned(),
+        links: "router,neighbor,delay_us,metric\na,b,1,500\na,b,400,\na,b,2,500\na,b,400,7".to_owned(),
         destinations: "prefix,router,med,tag\n::/0,a,1,500\n::/0,b,2,".to_owned(),
         demands: Some("router,destination,mbps,peak\na,::1,1,500\nb,::1,2,".to_owned()),
         sessions: None,
@@ -193,7 +199,7 @@ fn a_split_number_before_an_empty_column_is_not_silently_misread() {
     let written = network.to_files();
     assert!(written.links.contains("\n\"a\",\"b\",\"1\",\"500\"\na,b,400,\n"), "{}", written.links);
     assert_eq!(list_warnings(&written.parse().unwrap()), [""; 0]);
-    for rows in ["1,\"500\"\na,b,400,", "1, 500\na,b,400,", "500,100\na,b,300,100", "500,100\na,b,400,\na,b,400,7"] {
+    for rows in ["1,\"500\"\na,b,400,", "1, 500\na,b,400,", "500,100\na,b,300,100"] {
         assert_eq!(list_warnings(&parse_links(&format!("delay_us,metric\na,b,{rows}")).unwrap()), [""; 0], "{rows}");
     }
 }
