@@ -11,10 +11,9 @@ mark a newer process.
 
 **Rejected.** A replay at the election alone: the next leader may be a controller that was down at the shutdown.
 
-**Limit.** The message is kept in memory. If all controllers that received it stop before there is a leader, a worker on another machine
-is `unreachable` until it starts or is marked, as after a crash. Storing it would need a new record outside the log, which a
-controller without a quorum cannot extend; that format change was not attempted.
-`shutdown_of_a_worker_survives_a_restart_of_all_controllers` is expected to fail.
+**All controllers stop.** The message was first kept in memory only, and lost if all controllers stopped before there was a leader. Storing it seemed to need
+a new database format. It does not: that a process has ended stays true, so a file beside the database may be lost or outdated without harm.
+The exception is a restore, whose state can name that process although a later one runs. So an entry holds only in its own history.
 
 **Cost.** One more field in the controllers' reports, which is normally empty.
 

@@ -19,6 +19,7 @@ mod review_service;
 mod rollout_ages;
 mod samples;
 mod service;
+mod shutdowns;
 mod snapshot;
 mod verify;
 mod worker_address;
@@ -59,6 +60,7 @@ struct Controller {
     rollout_admission: admission::Admission,
     delegation: delegation::Delegation,
     workers: workers::WorkerLinks,
+    shutdowns: shutdowns::Shutdowns,
     /// Whether this process has applied every entry that preceded its start.
     has_caught_up: AtomicBool,
     /// The queue of the leader's driver. It is absent or closed while this controller does not lead.
@@ -131,6 +133,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
         rollout_admission: admission::Admission::new("rollouts", crate::leader::MAX_ROLLOUT_COUNT),
         delegation: Default::default(),
         workers: Default::default(),
+        shutdowns: shutdowns::load_shutdowns(directory.path()),
         has_caught_up: Default::default(),
         driver: Default::default(),
     });
@@ -158,7 +161,7 @@ pub fn run(config: ClusterConfig, id: NodeId, data_directory: &Path) -> anyhow::
             result = controller.track_rollouts() => result,
             result = controller.replace_damaged_database() => result,
             () = controller.report_reachable_workers() => Ok(()),
-            () = controller.relay_stopped_workers() => Ok(()),
+            result = controller.track_shutdowns() => result,
             () = controller.replicate_samples() => Ok(()),
             () = controller.warm_caches() => Ok(()),
             result = metrics::update_metrics(&controller) => result,

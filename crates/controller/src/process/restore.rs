@@ -76,6 +76,7 @@ fn replace_database(directory: &DataDirectory, source: &Path) -> io::Result<Opti
     let path = directory.path().join(DATABASE_FILE_NAME);
     let retired_path = path.with_extension(format!("before-restore-{}.redb", Timestamp::now().as_millisecond()));
     File::open(source)?.sync_all()?;
+    _ = fs::remove_file(directory.path().join(super::shutdowns::FILE_NAME));
     let is_retired = path.try_exists()?;
     if is_retired {
         fs::rename(&path, &retired_path)?;

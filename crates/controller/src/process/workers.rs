@@ -4,7 +4,7 @@ use super::{Controller, driver::Message};
 use crate::leader::Input;
 use futures_util::{StreamExt, stream};
 use metaroute_protocol::{ControllerMessage, SILENCE_TIMEOUT, STATUS_INTERVAL, WorkerId, WorkerMessage, encode_value};
-use metaroute_transport::{BootId, Connection, FrameReceiver, FrameSender, NodeId, has_process_ended};
+use metaroute_transport::{Connection, FrameReceiver, FrameSender, NodeId, has_process_ended};
 use std::{collections::BTreeMap, io, time::Instant};
 use tokio::sync::{mpsc, watch};
 
@@ -20,8 +20,6 @@ pub(super) struct Link {
     last_status: Option<(Instant, WorkerMessage)>,
     /// Since when the next message is awaited. `None` while one is handled, which takes long on a busy leader.
     idle_since: watch::Receiver<Option<Instant>>,
-    /// The processes that have announced their shutdown, on any connection: the registered one and the newest one.
-    stopped_boot_ids: Vec<BootId>,
 }
 
 impl Controller {
@@ -30,10 +28,7 @@ impl Controller {
         let worker = WorkerId(connection.peer.number);
         let (queue, messages) = mpsc::channel(QUEUE_CAPACITY);
         let (idle_sender, idle_since) = watch::channel(None);
-        self.workers.send_modify(|links| {
-            let stopped_boot_ids = links.remove(&worker).map(|link| link.stopped_boot_ids).unwrap_or_default();
-            links.insert(worker, Link { queue, last_status: None, idle_since, stopped_boot_ids });
-        });
+        self.workers.send_modify(|links| _ = links.insert(worker, Link { queue, last_status: None, idle_since }));
         self.update_reachable_worker_count();
         let result = tokio::select! {
             result = self.receive_messages(worker, connection.receiver, idle_sender) => result,
@@ -81,26 +76,6 @@ impl Controller {
         self.consensus.set_reachable_worker_count(reachable_workers.count());
     }
 
-    /// A worker announces its shutdown once, when there may be no leader. Repeats what any controller has received until
-    /// the log has it.
-    pub(super) async fn relay_stopped_workers(&self) {
-        loop {
-            tokio::time::sleep(self.config.settings.heartbeat_interval()).await;
-            for (worker, boot_id) in self.consensus.exchange_stopped_workers(self.list_unrecorded_stops()) {
-                self.send_to_driver(Message::Input(Input::Worker(worker, WorkerMessage::Stopped { boot_id }))).await;
-            }
-        }
-    }
-
-    fn list_unrecorded_stops(&self) -> Vec<(WorkerId, BootId)> {
-        let (state, links) = (self.get_state(), self.workers.borrow());
-        let stops = state.workers.iter().filter_map(|(&worker, record)| {
-            let boot_id = record.boot_id.filter(|_| !record.is_stopped)?;
-            links.get(&worker)?.stopped_boot_ids.contains(&boot_id).then_some((worker, boot_id))
-        });
-        stops.collect()
-    }
-
     pub(super) fn send_to_worker(&self, worker: WorkerId, mut message: ControllerMessage) {
         if let ControllerMessage::Directive(directive) = &mut message {
             directive.history_id = self.consensus.get_history_id();
@@ -136,12 +111,7 @@ impl Controller {
             let message = receiver.receive().await?;
             idle_since.send_replace(None);
             if let WorkerMessage::Stopped { boot_id } = message {
-                let registered_id = self.get_state().workers.get(&worker).and_then(|record| record.boot_id);
-                self.workers.send_modify(|links| {
-                    let Some(link) = links.get_mut(&worker) else { return };
-                    link.stopped_boot_ids.retain(|&id| Some(id) == registered_id);
-                    link.stopped_boot_ids.push(boot_id);
-                });
+                self.record_shutdown(worker, boot_id);
             }
             let mut is_urgent = !matches!(&message, WorkerMessage::HeldJobs(held) if held.ids.is_empty());
             if let WorkerMessage::Status(status) = &message {

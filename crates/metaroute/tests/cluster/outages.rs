@@ -174,9 +174,12 @@ fn shutdown_counts_after_a_later_process_of_the_worker_has_connected() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn shutdown_of_a_worker_survives_a_restart_of_all_controllers() {
-    assert_shutdown_without_leader_is_recorded(3, |_| {});
+    assert_shutdown_without_leader_is_recorded(3, |cluster| {
+        let paths = [1, 2, 3]
+            .map(|number| cluster.directory.path().join(format!("nodes/controller-{number}/worker-shutdowns.json")));
+        wait_until(|| paths.iter().any(|path| path.exists()));
+    });
 }
 
 /// Two controllers, with the leader, are down during the shutdown. With a `restart_count` of 3, the third stops after it.
@@ -196,7 +199,7 @@ fn assert_shutdown_without_leader_is_recorded(restart_count: usize, after_shutdo
         cluster.start_nodes(&Vec::from_iter(nodes[..restart_count].iter().map(|node| node["id"].as_str().unwrap())));
     let get_state = || cluster.get_node("worker-3")["state"].clone();
     wait_until(|| ["stopped", "unreachable"].contains(&get_state().as_str().unwrap()));
-    assert_eq!(get_state(), "stopped", "known issue after 3 restarts: the shutdown is not recorded");
+    assert_eq!(get_state(), "stopped");
     assert_eq!(cluster.run_json(0, &[&"rollout", &get_policy("delay-first")])["state"], "deployed");
 }
 
