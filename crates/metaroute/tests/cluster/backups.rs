@@ -308,22 +308,22 @@ fn three_old_controllers_serve_nothing_if_one_worker_has_seen_a_later_write() {
 
 #[test]
 fn leader_with_a_damaged_record_hands_over_and_replaces_its_database() {
-    check_recovery_from_damage(false, change_byte);
+    check_recovery_from_damage(change_byte);
 }
 
 #[test]
 fn verdict_that_is_damaged_on_the_leader_is_read_from_its_successor() {
-    check_recovery_from_damage(true, change_byte);
+    check_read_of_damaged_verdicts(change_byte);
 }
 
 #[test]
 fn leader_with_a_zeroed_page_hands_over_and_replaces_its_database() {
-    check_recovery_from_damage(false, zero_page);
+    check_recovery_from_damage(zero_page);
 }
 
 #[test]
 fn verdict_in_a_zeroed_page_of_the_leader_is_read_from_its_successor() {
-    check_recovery_from_damage(true, zero_page);
+    check_read_of_damaged_verdicts(zero_page);
 }
 
 fn change_byte(file: &fs::File, offset: u64) {
@@ -334,17 +334,12 @@ fn zero_page(file: &fs::File, offset: u64) {
     file.write_all_at(&[0; 4096], offset / 4096 * 4096).unwrap();
 }
 
-fn check_recovery_from_damage(is_verdict_read_first: bool, damage_file: fn(&fs::File, u64)) {
-    const MESSAGE: &str = "approved in ticket 1111";
-    let cluster = TestCluster::start();
-    let backup = cluster.directory.path().join("backup");
-    cluster.run_json(0, &[&"rollout", &get_policy("delay-first"), &"--request-id=edit", &"--message", &MESSAGE]);
-    // The cache of the database may still hold the intact verdict, but not all damaged pages of this larger policy.
-    let get_text = |index| if index % 1000 == 0 { MESSAGE } else { "line" };
-    let comments = String::from_iter((0..60_000).map(|index| format!("# {} {index}\n", get_text(index))));
-    let policy = cluster.write_file("large.mr", &(fs::read_to_string(get_policy("rasmark")).unwrap() + &comments));
-    cluster.run_json(0, &[&"rollout", &policy]);
+const MESSAGE: &str = "approved in ticket 1111";
+
+/// Damages each copy of [`MESSAGE`] in the leader's database, calls `read_records`, and waits until the database is replaced.
+fn damage_leader_database(cluster: &TestCluster, damage_file: fn(&fs::File, u64), read_records: impl FnOnce()) {
     // After a restore, every record is on disk only.
+    let backup = cluster.directory.path().join("backup");
     cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
     cluster.run_lifecycle("down", &[]).assert_status(0);
     cluster.run_lifecycle("restore", &[&backup]).assert_status(0);
@@ -357,15 +352,39 @@ fn check_recovery_from_damage(is_verdict_read_first: bool, damage_file: fn(&fs::
     for (offset, _) in bytes.windows(MESSAGE.len()).enumerate().filter(|(_, window)| *window == MESSAGE.as_bytes()) {
         damage_file(&file, offset as u64);
     }
-    if is_verdict_read_first {
-        assert_eq!(cluster.run_json(0, &[&"verdict", &"edit"])["message"], MESSAGE);
-    }
-    cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
-    assert!(!fs::read(&backup).unwrap().windows(11).any(|window| window == b"Approved in"));
-    assert_eq!(cluster.run_json(0, &[&"verdict", &"edit"])["message"], MESSAGE);
+    read_records();
     let old_inode = file.metadata().unwrap().ino();
     wait_until(|| path.metadata().is_ok_and(|metadata| metadata.ino() != old_inode));
     wait_until(|| cluster.get_node(leader)["state"] == "up");
+}
+
+fn check_recovery_from_damage(damage_file: fn(&fs::File, u64)) {
+    let cluster = TestCluster::start();
+    let backup = cluster.directory.path().join("backup");
+    cluster.run_json(0, &[&"rollout", &get_policy("delay-first"), &"--request-id=edit", &"--message", &MESSAGE]);
+    // The cache of the database may still hold the intact verdict, but not all damaged pages of this larger policy.
+    let get_text = |index| if index % 1000 == 0 { MESSAGE } else { "line" };
+    let comments = String::from_iter((0..60_000).map(|index| format!("# {} {index}\n", get_text(index))));
+    let policy = cluster.write_file("large.mr", &(fs::read_to_string(get_policy("rasmark")).unwrap() + &comments));
+    cluster.run_json(0, &[&"rollout", &policy]);
+    damage_leader_database(&cluster, damage_file, || {
+        cluster.run_json(0, &[&"cluster", &"backup", &"--out", &backup]);
+        assert!(!fs::read(&backup).unwrap().windows(11).any(|window| window == b"Approved in"));
+        assert_eq!(cluster.run_json(0, &[&"verdict", &"edit"])["message"], MESSAGE);
+    });
+}
+
+/// The verdicts are too small to be compressed, and together exceed the cache of 256 KiB. So reading all reads a damaged one.
+fn check_read_of_damaged_verdicts(damage_file: fn(&fs::File, u64)) {
+    let (cluster, message) = (TestCluster::start(), "-".repeat(5_000) + MESSAGE);
+    let ids = Vec::from_iter((0..56).map(|index| format!("refused-{index}")));
+    for id in &ids {
+        let message = format!("--message={message}");
+        cluster.run_json(1, &[&"rollback", &"1", &"--expect-version=9", &"--request-id", id, &message]);
+    }
+    damage_leader_database(&cluster, damage_file, || {
+        ids.iter().for_each(|id| assert!(cluster.run_json(1, &[&"verdict", id])["message"] == *message, "{id}"));
+    });
 }
 
 #[test]
