@@ -48,7 +48,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let mut output = output?;
         let bytes = postcard::to_stdvec(&output.clone().omit_repeated_parts(Slice { index: 1, count: 2 }))?;
         let (mut explained, start) = (output.clone(), Instant::now());
-        explained.explain_changes(|| CauseFinder::compile([&base, &job.policy], [&state.network; 2]))?;
+        explained
+            .explain_changes(|| CauseFinder::compile([&base, &job.policy], [&state.network; 2], &Default::default()))?;
         let (report, finish_time) = (explained.finish(&job, &state.network)?, start.elapsed());
         let start = Instant::now();
         output.merge(postcard::from_bytes(&bytes)?)?;

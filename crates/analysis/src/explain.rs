@@ -1,7 +1,7 @@
 //! Explains one route: each candidate, why it lost, and where a prohibited destination was stopped.
 
 use crate::error::{AnalysisError, Result};
-use crate::forwarding::{Forwarding, Origin, TableView, find_owner};
+use crate::forwarding::{Branches, Forwarding, Origin, TableView, find_owner};
 use crate::groups::get_table;
 use crate::path::{Path, list_names};
 use crate::replay::{ELIMINATION_REASON, PathEvaluator};
@@ -63,7 +63,7 @@ fn build_explanation(
     let packet_matches = network.find_matching_destinations(forwarding_address).collect_vec();
     let destinations = packet_matches.iter().copied().sorted().collect_vec();
     let simulation = converge(&destinations);
-    let (hops, forwarding_outcome) = trace_worst_branch(&simulation, router, &packet_matches);
+    let (hops, forwarding_outcome, has_delivering_branch) = trace_worst_branch(&simulation, router, &packet_matches);
     let load_routes = |destination| Routes {
         model,
         evaluator: PathEvaluator::new(model),
@@ -94,6 +94,7 @@ fn build_explanation(
         forwarding_path: hops.iter().map(|hop| get_name(hop.0)).collect(),
         forwarding_outcome,
         discarding_rule,
+        has_delivering_branch,
         forwarding_matches: forwarding_matches.collect(),
         prohibited_longer_matches: found.prohibited_longer_matches,
         inner_destination_count: inner_destinations.len(),
@@ -125,12 +126,12 @@ fn build_explanation(
 }
 
 /// Returns the routers that a packet with `matches`, longest first, visits from `start`, each with its match, and its outcome.
-/// Of several branches, it prefers one that does not deliver the packet.
+/// Of several branches, it prefers one that does not deliver the packet, and then returns true if another does.
 fn trace_worst_branch(
     simulation: &Simulation,
     start: RouterId,
     matches: &[DestinationId],
-) -> (Vec<(RouterId, Option<DestinationId>)>, PacketOutcome) {
+) -> (Vec<(RouterId, Option<DestinationId>)>, PacketOutcome, bool) {
     let network = simulation.model().network();
     let list_origins = |source: &Network, id| {
         source.get_originations(id).iter().map(|&entry| Origin::new(source, entry)).collect_vec()
@@ -147,7 +148,11 @@ fn trace_worst_branch(
     let hops = path.list_routers(network).map(|id| (id, forwarding.find_match_index(id).map(|index| matches[index])));
     let hops = hops.collect_vec();
     let endpoint = hops[hops.len() - 1].0;
-    (hops, if forwarding.loops_at(endpoint) { PacketOutcome::Looping } else { forwarding.find_outcome(endpoint) })
+    let outcome =
+        if forwarding.loops_at(endpoint) { PacketOutcome::Looping } else { forwarding.find_outcome(endpoint) };
+    let has_delivering_branch = outcome != PacketOutcome::Delivered
+        && Branches::new(&forwarding, start).list_endpoints().any(|end| forwarding.delivers_at(end));
+    (hops, outcome, has_delivering_branch)
 }
 
 /// Returns the lowest address of `block` that none of `sorted_prefixes`, which are within `block`, contains.

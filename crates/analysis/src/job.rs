@@ -189,8 +189,8 @@ impl JobOutput {
 
     /// As [`Self::finish`], for slices whose base ran on `base_network`.
     pub fn finish_against(mut self, job: &Job, network: &Network, base_network: &Network) -> Result<JobReport> {
-        if let Task::DryRun { base: Some(base), .. } = &job.task {
-            self.explain_changes(|| CauseFinder::compile([base, &job.policy], [base_network, network]))?;
+        if let Task::DryRun { base: Some(base), events, .. } = &job.task {
+            self.explain_changes(|| CauseFinder::compile([base, &job.policy], [base_network, network], events))?;
         }
         Ok(match (*self.0, &job.task) {
             (TaskOutput::DryRun(mut output), Task::DryRun { assertions, sweep, .. }) => {

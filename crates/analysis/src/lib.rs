@@ -5,6 +5,7 @@
 
 mod assertions;
 mod base_cache;
+mod base_version;
 mod cache;
 mod comparison;
 mod correspondence;
@@ -35,11 +36,12 @@ mod traffic;
 
 pub use assertions::Assertions;
 pub use base_cache::Retention;
+pub use base_version::BaseVersion;
 pub use cache::mark_background_thread;
 pub use comparison::{Base, Comparison, ComparisonOutput, compare_simulations, compute_link_loads};
 pub use diff::{CauseFinder, DIFF_CSV_HEADER, DiffRows};
 pub use drift::{DriftKind, DriftRow, RouterDrift, find_drift};
-pub use dry_run::{BaseVersion, DryRun, InventoryComparison, validate_new_assertions};
+pub use dry_run::{DryRun, InventoryComparison, validate_new_assertions};
 pub use error::AnalysisError;
 pub use executor::{Executor, NetworkState};
 pub use explain::explain_simulated_route;

@@ -1284,3 +1284,46 @@ fn removing_a_filter_can_exceed_a_limit_on_routes() {
     assert_findings([&base, &changed], "max routes 3", &[], &[]);
     assert_findings([&changed, &base], "max routes 0", &["--allow-loss"], &[]);
 }
+
+#[test]
+fn causes_name_the_edited_cells_and_rows_of_the_inventory() {
+    let base = create_version().set_demands("");
+    let list_causes = |change: &Version| assert_findings([&base, change], "", &[], &[])["diff"]["causes"].to_string();
+    let change = base.replace_text("west,north,internal,1,", "west,north,internal,50,").replace_text(",900,", ",901,");
+    assert!(
+        list_causes(&change).contains("; links.csv changes cost of north,west from 1 to 50\""),
+        "{}",
+        list_causes(&change)
+    );
+    let change = base.replace_text("west,shop,", "west,east,internal,1,10,1000\nwest,shop,");
+    assert!(list_causes(&change).contains("new path is new; links.csv adds east,west\""), "{}", list_causes(&change));
+}
+
+#[test]
+fn a_cause_names_the_entry_of_a_large_edit_that_reranks_the_route() {
+    let directory = create_version().set_demands("").write_files();
+    let write_policy = |name: &str, drained: &str, prefixes: &str| {
+        let text = format!(
+            "attribute link.cost: 1..99\nlet drained = [\n\"rival\",\n{drained}]\nlet slow = [\n::/0,\n{prefixes}]\n\
+             policy p = distance(max = 999) {{ originate 0  extend if neighbor.name in drained then add 90\n\
+             else if prefix in slow and link.cost == 1 then add 90 else add link.cost }}\n"
+        );
+        write_file(&directory, name, text)
+    };
+    let base = write_policy("base.mr", "", "");
+    let find_cause = |drained: &str, prefixes: &str| {
+        let policy = write_policy("base.mr.new", drained, prefixes);
+        std::fs::write(
+            &policy,
+            std::fs::read_to_string(&policy).unwrap() + "let a = 1\nlet b = 2\nlet c = 3\nlet d = 4\n",
+        )
+        .unwrap();
+        let report = run_json(0, &[&"simulate", &policy, &"--network", &directory.path(), &"--base", &base]);
+        report["diff"]["causes"][0]["description"].as_str().unwrap().to_owned()
+    };
+    assert_eq!(find_cause("\"north\",\n", ""), "ranked by component p; base.mr.new:4 adds `\"north\",`");
+    assert_eq!(
+        find_cause("", "10.2.0.0/16,\n192.0.2.0/24,\n"),
+        "ranked by component p; base.mr.new:7 adds 10.2.0.0/16"
+    );
+}

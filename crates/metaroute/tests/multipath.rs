@@ -77,7 +77,10 @@ fn full_diff_lists_all_next_hops() {
     run_json(0, &[&"diff", &policy, &"--base", &base, &"--network", &network.path(), &"--out", &output]);
     let diff = &run_json(0, &[&"simulate", &policy, &"--base", &base, &"--network", &network.path()])["diff"];
     assert_eq!(diff["samples"][0]["new_path"], json!(["inlet", "tarn", "outlet"]));
-    assert_eq!(diff["samples"][0]["cause"], "the new path ties, and is now a branch of `multipath`");
+    assert_eq!(
+        diff["samples"][0]["cause"],
+        "the new path ties, and is now a branch of `multipath`; new.mr:4 adds `policy backbone = multipath(igp, max = 2)`"
+    );
     let rows = std::fs::read_to_string(output).unwrap();
     assert_eq!(Vec::from_iter(rows.lines().skip(1)), ["198.51.100.1/32,inlet,changed,moor,moor tarn"]);
 }
@@ -148,4 +151,31 @@ fn single_path_verdict_warns_of_a_tie_that_it_makes_or_breaks() {
     for (body, metrics) in [("igp", [10, 10]), ("igp", [30, 5]), ("multipath(igp, max = 2)", [30, 10])] {
         assert_eq!(list_warnings(body, metrics), "[]");
     }
+}
+
+#[test]
+fn a_discard_on_one_branch_is_explained_as_partial_and_is_no_warning() {
+    let (network, directory) = (write_network(10), TempDir::new().unwrap());
+    let base = write_policy(&directory, "base.mr", "multipath(igp, max = 2)");
+    let body = r#"multipath(filter(igp) { discard router.name == "tarn" }, max = 2)"#;
+    let (policy, network) = (write_policy(&directory, "new.mr", body), network.path());
+    for (router, expected) in [("inlet", true), ("tarn", false)] {
+        let report = run_json(0, &[&"explain", &router, &"198.51.100.1", &"--policy", &policy, &"--network", &network]);
+        assert_eq!(
+            [&report["forwarding_outcome"], &report["has_delivering_branch"]],
+            [&json!("discarded"), &json!(expected)]
+        );
+    }
+    let report = run_json(1, &[&"simulate", &policy, &"--network", &network, &"--base", &base, &"--gate"]);
+    assert_eq!([&report["findings"][0]["kind"], &report["warnings"]], [&json!("discard"), &json!([])]);
+}
+
+#[test]
+fn the_load_of_a_new_parallel_link_has_that_link_as_its_cause() {
+    let (before, after) = (write_network(30), write_network(30));
+    let links = std::fs::read_to_string(after.path().join("links.csv")).unwrap();
+    write_file(&after, "links.csv", links + "moor,outlet,10,40000\n");
+    let policy = write_policy(&after, "backbone.mr", "multipath(igp, max = 4)");
+    let report = run_json(0, &[&"simulate", &policy, &"--network", &after.path(), &"--base-network", &before.path()]);
+    assert_eq!(report["diff"]["traffic"]["links"][0]["demands"][0]["cause"], "the link is new");
 }

@@ -41,3 +41,33 @@ fn unused_fields_of_an_export_do_not_count_toward_the_size_of_the_policy() {
     run_json(0, &[&"check", &path]);
     assert!(metaroute_policy::Sources::load(&path).unwrap().files["vrps.csv"].len() < 4096);
 }
+
+#[test]
+fn an_export_that_is_cut_off_between_two_rows_is_refused_against_its_base() {
+    let directory = TempDir::new().unwrap();
+    write_file(&directory, "routers.csv", "name,asn\na,1");
+    write_file(&directory, "links.csv", "router,neighbor");
+    write_file(&directory, "destinations.csv", "prefix,router\n192.0.2.0/24,a");
+    let write_policy = |name: &str, row_count: u32| {
+        let rows = (0..row_count).map(|index| format!("AS{index},10.{}.{}.0/24,24,ripe\n", index / 256, index % 256));
+        let text = format!("ASN,IP Prefix,Max Length,Trust Anchor\n{}", String::from_iter(rows));
+        write_file(&directory, &format!("{name}.csv"), text);
+        let policy = format!(
+            "attribute router.asn: 1..9\npolicy p = distance(max = 9) {{ \
+             originate if rpki_invalid(\"{name}.csv\", router.asn) then prohibit else 0  extend add 1 }}"
+        );
+        write_file(&directory, &format!("{name}.mr"), policy)
+    };
+    let judge_refresh = |status, [old_count, count]: [u32; 2], flag: &str| {
+        let (base, policy) = (write_policy("old", old_count), write_policy("new", count));
+        run_json(status, &[&"simulate", &policy, &"--network", &directory.path(), &"--base", &base, &"--gate", &flag])
+    };
+    assert_eq!(
+        judge_refresh(1, [10_000, 9_799], "--allow-loss")["gate_reason"],
+        "new.csv has 9,799 ROAs instead of 10,000, as if its download was cut off (--allow truncation accepts that)"
+    );
+    judge_refresh(0, [10_000, 9_799], "--allow=truncation");
+    judge_refresh(0, [10_000, 9_800], "--allow-loss");
+    judge_refresh(0, [100, 1], "--allow-loss");
+    judge_refresh(1, [101, 1], "--allow-loss");
+}

@@ -46,6 +46,8 @@ pub enum FindingKind {
     Loop,
     /// Packets that were delivered, and that a `discard` or `aggregate` rule now ends.
     Discard,
+    /// An RPKI export in CSV that has far fewer entries than before.
+    Truncation,
 }
 
 /// `FINDING [from ROUTERS] [to PREFIXES]`. It is serialized as that text.
@@ -84,8 +86,10 @@ impl FromStr for Allowance {
             format!("expected one of {kinds}, then optionally `from ROUTERS` and `to PREFIXES`; found `{text}`")
         })?;
         match (kind, clauses.routers, clauses.prefixes) {
-            (FindingKind::UnknownName, Some(_), _) | (FindingKind::UnknownName, _, Some(_)) => {
-                Err("`unknown-name` takes no `from` or `to`, because it is about the text of the policy".into())
+            (FindingKind::UnknownName | FindingKind::Truncation, routers, prefixes)
+                if routers.is_some() || prefixes.is_some() =>
+            {
+                Err(format!("`{kind}` takes no `from` or `to`, because it is about the text of the policy"))
             }
             (FindingKind::Overload, _, Some(_)) => {
                 Err("`overload` takes no `to`, because a link's load includes every destination".into())

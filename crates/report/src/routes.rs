@@ -59,6 +59,9 @@ pub struct Explanation {
     /// The `discard` or `aggregate` rule that ends the packet there, if one does.
     #[serde(default)]
     pub discarding_rule: Option<SourceLine>,
+    /// Whether that packet is not delivered, but one on another branch of `multipath` is.
+    #[serde(default)]
+    pub has_delivering_branch: bool,
     /// The match at `router`, then each change of the match along `forwarding_path`; empty if the packet is dropped.
     pub forwarding_matches: Vec<ForwardingMatch>,
     /// For a lookup of anything but a destination: longer matches that are prohibited at `router`.

@@ -12,7 +12,7 @@ use metaroute_engine::Model;
 use metaroute_network::{ArcContext, ArcId, Bindings, Network, RouterId};
 use metaroute_policy::{Claims, Direction, Program, Sources, poll_cancellation};
 use metaroute_prover::ClaimProver;
-use metaroute_report::abbreviate_text;
+use metaroute_report::{MemberSet, abbreviate_text};
 use metaroute_selector::{RouterSelector, RouterTable, select_routers};
 use serde::{Deserialize, Serialize};
 use std::rc::Rc;
@@ -113,21 +113,24 @@ impl Claim {
         errors.into_iter().next().map_or(Ok(is_selected), Err)
     }
 
-    /// `base` is the outcome without the change.
-    fn to_result(&self, outcome: Outcome, base: Option<&Outcome>) -> AssertionResult {
+    /// `base` is the outcome without the change. Also returns the sessions of the new violations.
+    fn to_result(&self, outcome: Outcome, base: Option<&Outcome>) -> (AssertionResult, MemberSet) {
         let result = AssertionResult { line: self.line, text: self.text.clone(), holds: true, ..Default::default() };
         let Sessions { count, vacuous_count, violations } = match outcome {
             Ok(sessions) => sessions,
             Err(error) if base.is_some_and(Result::is_ok) => {
-                return AssertionResult { holds: false, phase: Some(0), error: Some(error), ..result };
+                let members = MemberSet::from_items([(error.clone(), 0)]);
+                return (AssertionResult { holds: false, phase: Some(0), error: Some(error), ..result }, members);
             }
             // Only a stored assertion applies to no version, and it must not prevent a change.
-            Err(error) => return AssertionResult { warning: Some(error), is_partial: true, ..result },
+            Err(error) => {
+                return (AssertionResult { warning: Some(error), is_partial: true, ..result }, MemberSet::default());
+            }
         };
         let old: HashSet<_> =
             base.into_iter().flatten().flat_map(|base| &base.violations).map(Violation::get_ends).collect();
         let (preexisting, new): (Vec<_>, Vec<_>) = violations.iter().partition(|own| old.contains(&own.get_ends()));
-        AssertionResult {
+        let result = AssertionResult {
             holds: violations.is_empty(),
             phase: (!violations.is_empty()).then_some(0),
             violation_count: violations.len() as u64,
@@ -138,7 +141,9 @@ impl Claim {
                 _ => "its condition is false on every session, so it tests no rule".to_owned(),
             }),
             ..result
-        }
+        };
+        let sessions = new.iter().map(|own| (format!("the session from {}", own.get_ends().join(" to ")), 0));
+        (result, MemberSet::from_items(sessions))
     }
 }
 
@@ -248,7 +253,7 @@ impl Assertions {
         model: &Model,
         versions: &[PolicyVersion],
         base: Option<&Model>,
-    ) -> Vec<AssertionResult> {
+    ) -> Vec<(AssertionResult, MemberSet)> {
         if self.claims.is_empty() {
             return Vec::new();
         }
@@ -263,8 +268,12 @@ impl Assertions {
 }
 
 /// Yields a finding for each of `results` that is a regression.
-pub(crate) fn list_claim_findings(results: &[AssertionResult], is_allowed: bool) -> impl Iterator<Item = StateFinding> {
-    results.iter().filter(|result| result.is_regression()).map(move |result| StateFinding {
+pub(crate) fn list_claim_findings(
+    results: &[(AssertionResult, MemberSet)],
+    is_allowed: bool,
+) -> impl Iterator<Item = StateFinding> {
+    results.iter().filter(|(result, _)| result.is_regression()).map(move |(result, sessions)| StateFinding {
+        members: Some(sessions.clone()),
         count: result.new_violation_count().max(1),
         detail: result.error.iter().chain(&result.announcement).map(|text| format!(": {text}")).collect(),
         ..StateFinding::new(Subject::Assertion(result.line), is_allowed, describe_failure(&result.text))

@@ -65,7 +65,7 @@ impl LargestMoves {
         let ranks = ranks.k_smallest(TRACED_MOVE_LIMIT).collect_vec();
         let keys = ranks.iter().map(|(_, demand, _)| demand.get_cause_key()).unique();
         let traces = keys.filter_map(|key| Some((key, tracer.trace_packets(key.0, key.1)?))).collect();
-        TracedMoves { ranks, traces, causes: HashMap::default() }
+        TracedMoves { ranks, traces, ..TracedMoves::default() }
     }
 }
 
@@ -79,6 +79,8 @@ pub(super) struct TracedMoves {
     /// By [`Move::get_cause_key`], like `causes`.
     traces: HashMap<(IpNet, RouterId), ChangeTrace>,
     causes: HashMap<(IpNet, RouterId), String>,
+    /// Each replaces the causes of all moves onto its arc.
+    link_causes: HashMap<ArcId, String>,
 }
 
 impl TracedMoves {
@@ -104,6 +106,7 @@ impl TracedMoves {
         let keys = self.ranks.iter().map(|(_, demand, _)| demand.get_cause_key()).unique().collect_vec();
         let causes = finder.explain_traces(&keys.iter().map(|key| (self.traces.get(key), key.1)).collect_vec());
         self.causes = keys.into_iter().zip(causes).collect();
+        self.link_causes = arcs.iter().filter_map(|&arc| Some((arc, finder.describe_new_link(arc)?))).collect();
     }
 
     pub(super) fn list_demands(&self, network: &Network, arc: ArcId) -> Vec<MovedDemand> {
@@ -112,7 +115,7 @@ impl TracedMoves {
                 router: network.get_router_name(demand.router).to_owned(),
                 destination: format_target(network.demands()?.targets()[demand.target_index as usize]),
                 mbps: to_mbps(demand.rate.0),
-                cause: self.causes.get(&demand.get_cause_key())?.clone(),
+                cause: self.link_causes.get(&arc).or(self.causes.get(&demand.get_cause_key()))?.clone(),
             })
         });
         moves.collect()

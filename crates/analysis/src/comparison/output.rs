@@ -86,7 +86,10 @@ impl ComparisonOutput {
     /// Finds the causes of the changes of this merged output. `models` has the base, then the change.
     pub fn explain_changes(&mut self, models: [&Model; 2]) {
         if self.needs_explanation() {
-            self.find_causes(CauseFinder::new(models.map(|model| PathEvaluator::new(model).into())));
+            self.find_causes(CauseFinder::new(
+                models.map(|model| PathEvaluator::new(model).into()),
+                &Default::default(),
+            ));
         }
     }
 

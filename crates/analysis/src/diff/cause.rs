@@ -2,17 +2,20 @@
 //! reference evaluator, so it happens once for the merged output of all slices.
 
 use super::edited_entries::EditedEntries;
+use super::path_elements::PathElements;
 use super::trace::ChangeTrace;
 use super::{NEW, OLD};
 use crate::correspondence::{describe_ambiguous_links, match_arc};
 use crate::error::{AnalysisError, Result};
-use crate::gate::describe_unmatched_rules;
+use crate::gate::{StateFinding, describe_unmatched_rules, find_truncation};
 use crate::path::{Path, list_names};
 use crate::replay::{ELIMINATION_REASON, PathEvaluator};
 use crate::slice::list_origin_routers;
-use crate::{ChangeKind, DiffSample};
+use crate::{ChangeKind, DiffSample, summarize_names};
 use foldhash::HashMap;
-use metaroute_network::{ArcId, DestinationId, Network, RouterId};
+use metaroute_network::{
+    ArcId, DESTINATIONS_FILE, DestinationId, EventScript, LINKS_FILE, Network, ROUTERS_FILE, RouterId,
+};
 use metaroute_policy::{ComponentId, Policy, Sources, Span, Weight, compile};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
@@ -64,6 +67,7 @@ pub struct CauseFinder {
     evaluators: [Arc<PathEvaluator>; 2],
     /// About the change as a whole, so no slice computes them.
     pub(crate) warnings: Vec<String>,
+    pub(crate) truncation: Option<StateFinding>,
     edited_entries: Arc<OnceLock<EditedEntries>>,
 }
 
@@ -75,20 +79,27 @@ impl std::fmt::Debug for CauseFinder {
 
 impl CauseFinder {
     /// Each array has the base, then the change.
-    pub(crate) fn new(evaluators: [Arc<PathEvaluator>; 2]) -> Self {
+    pub(crate) fn new(evaluators: [Arc<PathEvaluator>; 2], events: &EventScript) -> Self {
         let [base, changed] = &evaluators;
         // The finding `unknown-name` already reports a rule with a name that the network lacks.
-        let unmatched_rules = (changed.bindings.warnings().len() <= base.bindings.warnings().len())
-            .then(|| describe_unmatched_rules([&base.policy, &changed.policy], &changed.network, &changed.bindings));
+        let unmatched_rules = (changed.bindings.warnings().len() <= base.bindings.warnings().len()).then(|| {
+            describe_unmatched_rules([&base.policy, &changed.policy], &changed.network, &changed.bindings, events)
+        });
         let warnings = [unmatched_rules.flatten(), describe_ambiguous_links([&base.network, &changed.network])];
-        Self { warnings: warnings.into_iter().flatten().collect(), evaluators, edited_entries: Arc::default() }
+        let truncation = find_truncation([&base.policy.sources, &changed.policy.sources]);
+        Self {
+            warnings: warnings.into_iter().flatten().collect(),
+            truncation,
+            evaluators,
+            edited_entries: Arc::default(),
+        }
     }
 
     /// Each array has the base, then the change.
-    pub fn compile(policies: [&Sources; 2], networks: [&Network; 2]) -> Result<Self> {
+    pub fn compile(policies: [&Sources; 2], networks: [&Network; 2], events: &EventScript) -> Result<Self> {
         let base = load_base_evaluator(policies[OLD], networks[OLD])?;
         let changed = PathEvaluator::bind(compile_policy(policies[NEW])?, networks[NEW], Some(&base))?;
-        Ok(Self::new([base, changed.into()]))
+        Ok(Self::new([base, changed.into()], events))
     }
 
     pub(crate) fn get_evaluator(&self, side: usize) -> &PathEvaluator {
@@ -115,17 +126,48 @@ impl CauseFinder {
         causes.iter().map(|&cause| descriptions.entry(cause).or_insert_with(|| describe_once(cause)).clone()).collect()
     }
 
-    /// Names the edited entries that concern the prefixes of `traces`, if `cause` is a prohibition.
+    /// Names the edited entries and cells that concern the prefixes and the paths of `traces`, which have `cause`.
     fn describe_edited_entries<'a>(
         &self,
         cause: Cause,
         traces: impl Iterator<Item = &'a ChangeTrace>,
     ) -> Option<String> {
-        let Cause::Prohibited(side, span) = cause else { return None };
+        let list_rows = |side: usize, traces, file| {
+            let list_own = |trace| PathElements::new(&self.evaluators, trace).list_unmatched_rows(side, file);
+            summarize_names(&Vec::from_iter(Iterator::flat_map(traces, list_own).collect::<BTreeSet<_>>()))
+        };
+        let rule = match cause {
+            Cause::MissingPrefix(side) | Cause::MissingOrigination(side) => {
+                return list_rows(1 - side, traces, DESTINATIONS_FILE);
+            }
+            Cause::MissingLink(side) => return list_rows(1 - side, traces, LINKS_FILE),
+            Cause::NewRouter => return list_rows(NEW, traces, ROUTERS_FILE),
+            Cause::Prohibited(side, span) | Cause::Discarded(side, span) => {
+                Some(self.evaluators[side].locate_source(span))
+            }
+            _ => None,
+        };
         let [old, new] = [OLD, NEW].map(|side| &self.evaluators[side].policy.sources);
         let edit = self.edited_entries.get_or_init(|| EditedEntries::new(old, new));
-        let entries = BTreeSet::from_iter(traces.flat_map(|trace| edit.find_entries(trace.prefix)));
-        edit.describe_entries(&entries, &self.evaluators[side].locate_source(span))
+        let (mut entries, mut cells) = (BTreeSet::new(), BTreeSet::new());
+        for trace in traces {
+            let elements = PathElements::new(&self.evaluators, trace);
+            let (own_cells, specific) =
+                (elements.list_edited_cells(), edit.find_entries(trace.prefix, elements.list_symbols()));
+            entries.extend(if specific.is_empty() && own_cells.is_empty() {
+                edit.list_other_entries()
+            } else {
+                specific
+            });
+            cells.extend(own_cells);
+        }
+        summarize_names(&Vec::from_iter(edit.describe_entries(&entries, rule.as_ref()).into_iter().chain(cells)))
+    }
+
+    /// Returns the cause of all load on `arc` of the changed network, if the base lacks its link.
+    pub(crate) fn describe_new_link(&self, arc: ArcId) -> Option<String> {
+        let is_new = match_arc(self.get_network(NEW), arc, self.get_network(OLD)).is_none();
+        is_new.then(|| "the link is new".to_owned())
     }
 
     pub(super) fn describe_sample(

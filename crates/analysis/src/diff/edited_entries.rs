@@ -1,10 +1,10 @@
-//! Finds the edited entries behind a prohibition. The rule that prohibits a route is often shared, and was not edited.
+//! Finds the edited entries behind a changed route. The rule that decides it is often shared, and was not edited.
 
 use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_merge::{ChangedLine, ItemDiff};
 use metaroute_policy::Sources;
-use metaroute_report::{SourceLine, summarize_names};
+use metaroute_report::SourceLine;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// An edit of at most this many lines without a prefix is named as a whole.
@@ -15,7 +15,9 @@ pub(super) struct EditedEntries {
     lines: Vec<ChangedLine>,
     /// The index of each line that adds or removes the prefix.
     prefixes: BTreeMap<IpNet, Vec<usize>>,
-    /// The lines that add or remove something else, unless there are too many.
+    /// The same for each quoted symbol, of the lines without a prefix.
+    symbols: BTreeMap<String, Vec<usize>>,
+    /// The lines that add or remove no prefix, unless there are too many.
     other_indexes: Vec<usize>,
 }
 
@@ -32,41 +34,56 @@ impl EditedEntries {
     pub(super) fn new(old: &Sources, new: &Sources) -> Self {
         let lines = ItemDiff::from_sources(old, new).lines;
         let (mut prefixes, mut other_indexes) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        let mut symbols = BTreeMap::<_, Vec<_>>::new();
         for (index, line) in lines.iter().enumerate().filter(|(_, line)| !line.excerpt.text.starts_with('#')) {
             let line_prefixes = line.items.iter().flat_map(|item| list_prefixes(&item.text)).unique().collect_vec();
             other_indexes.extend((line_prefixes.is_empty() && !line.items.is_empty()).then_some(index));
+            let quoted = line.items.iter().flat_map(|item| item.text.split('"').skip(1).step_by(2));
+            for symbol in quoted.take_while(|_| line_prefixes.is_empty()) {
+                symbols.entry(symbol.to_owned()).or_default().push(index);
+            }
             line_prefixes.into_iter().for_each(|prefix| prefixes.entry(prefix).or_default().push(index));
         }
         if other_indexes.len() > MAX_OTHER_LINE_COUNT {
             other_indexes.clear();
         }
-        Self { lines, prefixes, other_indexes }
+        Self { lines, prefixes, symbols, other_indexes }
     }
 
-    /// Returns the entries with the longest edited prefix that covers `prefix`, or else the other lines of a small edit.
-    pub(super) fn find_entries(&self, prefix: IpNet) -> Vec<Entry> {
+    /// Returns the entries with the longest edited prefix that covers `prefix`, or else those that name one of `symbols`.
+    pub(super) fn find_entries<'a>(&self, prefix: IpNet, symbols: impl Iterator<Item = &'a str>) -> Vec<Entry> {
         match std::iter::successors(Some(prefix), IpNet::supernet).find_map(|block| self.prefixes.get_key_value(&block))
         {
             Some((&block, indexes)) => indexes.iter().map(|&index| (index, Some(block))).collect(),
-            None => self.other_indexes.iter().map(|&index| (index, None)).collect(),
+            None if self.symbols.is_empty() => Vec::new(),
+            None => {
+                symbols.filter_map(|symbol| self.symbols.get(symbol)).flatten().map(|&index| (index, None)).collect()
+            }
         }
     }
 
-    /// Names the first of `entries`, unless one is a part of `rule`, which the cause names anyway.
-    pub(super) fn describe_entries(&self, entries: &BTreeSet<Entry>, rule: &SourceLine) -> Option<String> {
-        let is_in_rule = |line: &ChangedLine| {
+    /// Returns the lines without a prefix, if the edit has few: the added ones, or else the removed ones.
+    pub(super) fn list_other_entries(&self) -> Vec<Entry> {
+        let has_additions = self.other_indexes.iter().any(|&index| self.lines[index].is_added);
+        let indexes = self.other_indexes.iter().filter(|&&index| self.lines[index].is_added == has_additions);
+        indexes.map(|&index| (index, None)).collect()
+    }
+
+    /// Describes `entries`, unless one is a part of `rule`, which the cause names anyway.
+    pub(super) fn describe_entries(&self, entries: &BTreeSet<Entry>, rule: Option<&SourceLine>) -> Vec<String> {
+        let is_in_rule = |rule: &SourceLine, line: &ChangedLine| {
             rule.file.ends_with(&line.file)
                 && line.excerpt.line.is_some_and(|number| (rule.line..=rule.end_line).contains(&(number as u32)))
         };
-        if entries.iter().any(|&(index, _)| is_in_rule(&self.lines[index])) {
-            return None;
+        if rule.is_some_and(|rule| entries.iter().any(|&(index, _)| is_in_rule(rule, &self.lines[index]))) {
+            return Vec::new();
         }
         let describe_entry = |&(index, prefix): &Entry| {
             let ChangedLine { file, is_added, excerpt, .. } = &self.lines[index];
             let text = prefix.map_or(format!("`{}`", excerpt.text), |prefix| prefix.to_string());
             format!("{file}:{} {} {text}", excerpt.line.unwrap_or_default(), if *is_added { "adds" } else { "removes" })
         };
-        summarize_names(&entries.iter().map(describe_entry).collect_vec())
+        entries.iter().map(describe_entry).collect()
     }
 }
 
@@ -86,7 +103,8 @@ mod tests {
         );
         let rule = SourceLine { file: "main.mr".into(), line: 1, end_line: 1, text: String::new() };
         let describe_prefix = |prefix: &str| {
-            entries.describe_entries(&entries.find_entries(prefix.parse().unwrap()).into_iter().collect(), &rule)
+            let found = entries.find_entries(prefix.parse().unwrap(), [].into_iter());
+            entries.describe_entries(&found.into_iter().collect(), Some(&rule)).pop()
         };
         assert_eq!(describe_prefix("10.3.1.0/24").unwrap(), "bogons.txt:3 adds 10.3.0.0/16");
         assert_eq!(describe_prefix("10.3.7.0/24").unwrap(), "customer.json:1 removes 10.3.7.0/24");

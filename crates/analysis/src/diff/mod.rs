@@ -4,6 +4,7 @@ mod cause;
 mod count;
 mod edited_entries;
 mod pair;
+mod path_elements;
 mod rows;
 mod sample;
 mod sides;

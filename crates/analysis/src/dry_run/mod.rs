@@ -5,6 +5,7 @@ mod external;
 mod output;
 mod validation;
 
+use crate::BaseVersion;
 use crate::base_cache::BaseCache;
 use crate::comparison::compare_states;
 use crate::derivation::{derive_model, derive_simulation, switch_simulation};
@@ -19,26 +20,13 @@ use dead_ends::DeadEndCounts;
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation, Totals};
 use metaroute_network::{DestinationId, EventScript, Network};
-use metaroute_policy::{ir::CompiledPolicy, poll_cancellation, time_stage};
+use metaroute_policy::{poll_cancellation, time_stage};
 pub(crate) use output::DryRunOutput;
 pub use output::InventoryComparison;
 use output::{PhaseOutput, StateOutput};
 use rayon::prelude::*;
 use std::{sync::Arc, time::Instant};
 pub use validation::validate_new_assertions;
-
-/// The policy and the network that a change is compared with.
-#[derive(Clone)]
-pub struct BaseVersion {
-    pub policy: Arc<CompiledPolicy>,
-    pub network: Network,
-}
-
-impl From<&Model> for BaseVersion {
-    fn from(model: &Model) -> Self {
-        Self { policy: model.compiled_policy().clone(), network: model.network().clone() }
-    }
-}
 
 /// The compiled inputs of a dry run. The prover must have accepted both policies.
 pub struct DryRun<'a> {
@@ -69,10 +57,13 @@ impl DryRun<'_> {
         if let Some(BaseVersion { policy, network }) = &self.base {
             output.explain_changes(|| {
                 let changed = PathEvaluator::new(&self.model);
-                Ok(CauseFinder::new([
-                    PathEvaluator::bind(policy.load_policy().clone(), network, Some(&changed))?.into(),
-                    changed.into(),
-                ]))
+                Ok(CauseFinder::new(
+                    [
+                        PathEvaluator::bind(policy.load_policy().clone(), network, Some(&changed))?.into(),
+                        changed.into(),
+                    ],
+                    self.events,
+                ))
             })?;
         }
         Ok(output.finish(self.assertions, self.model.network()))

@@ -35,6 +35,8 @@ pub(crate) struct DryRunOutput {
     pub(super) warnings: Vec<String>,
     /// Whether `warnings` has those of the [`CauseFinder`].
     pub(super) is_explained: bool,
+    /// Also from the [`CauseFinder`], because no slice reads the sources.
+    pub(super) truncation: Option<StateFinding>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,8 +54,8 @@ pub(super) struct StateOutput {
     pub(super) phase_lost_count: u64,
     /// The routes that live routers of the base have in phase 0 and lack in this state.
     pub(super) base_phase_lost_count: u64,
-    /// The results of `never`, which only the first slice has.
-    pub(super) claims: Vec<AssertionResult>,
+    /// The results of `never` with the sessions of their new violations. Only the first slice has them.
+    pub(super) claims: Vec<(AssertionResult, MemberSet)>,
 }
 
 /// The part of a dry run's output that no event changes: its comparison with no events.
@@ -102,6 +104,8 @@ impl DryRunOutput {
         let Some(state) = self.states.get_mut(&Some(0)).filter(|_| !self.is_explained) else { return Ok(()) };
         let finder = create_finder()?;
         self.warnings.extend_from_slice(&finder.warnings);
+        let is_allowed = state.comparison.exemptions.allows_all(FindingKind::Truncation);
+        self.truncation = finder.truncation.clone().map(|finding| StateFinding { is_allowed, ..finding });
         if state.comparison.needs_explanation() {
             state.comparison.find_causes(finder);
         }
@@ -141,7 +145,16 @@ impl DryRunOutput {
 
     pub(crate) fn finish(self, assertions: &Assertions, network: &Network) -> DryRunReport {
         let Self {
-            phases, states, rollouts, errors, unknown_names, refused_rollouts, input_warnings, warnings, ..
+            phases,
+            states,
+            rollouts,
+            errors,
+            unknown_names,
+            refused_rollouts,
+            input_warnings,
+            warnings,
+            truncation,
+            ..
         } = self;
         let mut warnings = [input_warnings, warnings].concat();
         let phases = phases.into_iter().enumerate().map(|(index, phase)| {
@@ -162,6 +175,7 @@ impl DryRunOutput {
             let members = Some(MemberSet::from_items(report.unknown_names.iter().map(|name| (name.clone(), 0))));
             findings.push((Some(0), StateFinding { count: report.unknown_names.len() as u64, members, ..finding }));
         }
+        findings.extend(truncation.map(|finding| (Some(0), finding)));
         let (mut reassignments, mut base_losses) = (Vec::new(), Vec::new());
         for (phase, StateOutput { comparison, phase_lost_count, base_phase_lost_count, claims }) in states {
             let is_allowed = comparison.exemptions.allows_all(FindingKind::Assertion);
@@ -172,6 +186,7 @@ impl DryRunOutput {
             findings.extend(comparison.findings.into_iter().map(|finding| (phase, finding)));
             reassignments.push((phase, comparison.reassignment));
             let set_phase = |result: AssertionResult| AssertionResult { phase: result.phase.and(phase), ..result };
+            let claims = claims.into_iter().map(|(result, _)| result);
             results.extend(comparison.assertions.into_iter().chain(claims).map(|result| (phase, set_phase(result))));
             if let Some(index) = phase {
                 report.phases[index as usize].traffic = comparison.traffic;

@@ -14,6 +14,7 @@ mod dead_ends;
 mod forest;
 mod lanes;
 mod owners;
+mod packets;
 mod view;
 mod zones;
 

@@ -28,6 +28,7 @@ pub(crate) enum Subject {
     UnknownCapacities,
     RemovedMeasurements,
     UnknownNames,
+    Truncation,
 }
 
 impl Subject {
@@ -41,6 +42,7 @@ impl Subject {
             Self::RemovedRelations | Self::Leaks => FindingKind::Leak,
             Self::Overloads | Self::UnknownCapacities | Self::RemovedMeasurements => FindingKind::Overload,
             Self::UnknownNames => FindingKind::UnknownName,
+            Self::Truncation => FindingKind::Truncation,
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use foldhash::quality::FixedState;
 use itertools::Itertools;
-use metaroute_network::{ArcContext, Bindings, Network};
+use metaroute_network::{ArcContext, Bindings, Event, EventScript, Network, ScriptLineKind};
 use metaroute_policy::{
-    ABSENT, Action, Comparison, Condition, Context, Domain, Node, Operand, Policy, Program, Span, Value,
+    ABSENT, Action, Attribute, Comparison, Condition, Context, Domain, Node, Operand, Policy, Program, Scope, Span,
+    Value,
 };
 use std::borrow::Cow;
 use std::hash::BuildHasher;
@@ -18,16 +19,31 @@ type Rule<'a> = (Cow<'a, Condition>, Span);
 type Branch<'a> = (Option<Cow<'a, Condition>>, &'a Action);
 
 /// Returns a warning if `policy` has a rule that `base` lacks and that is false on every link. `bindings` are its own.
+/// A link column that `events` set may have any value.
 pub(crate) fn describe_unmatched_rules(
     [base, policy]: [&Policy; 2],
     network: &Network,
     bindings: &Bindings,
+    events: &EventScript,
 ) -> Option<String> {
+    let assignments = events.phases.iter().flat_map(|phase| &phase.steps).flat_map(|step| match &step.kind {
+        ScriptLineKind::Event(Event::LinkSet { attributes, .. }) => &attributes[..],
+        _ => &[],
+    });
+    let set_columns =
+        assignments.map(|(column, _)| column.to_lowercase().replacen("reverse_", "", 1)).unique().collect_vec();
+    let is_constant = |attribute: &Attribute| {
+        attribute
+            .get_column()
+            .is_some_and(|name| attribute.scope != Scope::Link || !set_columns.iter().any(|set| set == name))
+    };
+    let constants = policy.program.attributes.iter().map(is_constant).collect_vec();
     let (program, [old_rules, rules]) = (&*policy.program, list_differing_rules([&base.program, &policy.program]));
     let (mut unmatched, mut has_matched_rule, mut remaining_count) = (Vec::new(), false, MAX_EVALUATION_COUNT);
     for (condition, span) in list_new_rules((&base.program, &old_rules), (program, &rules)) {
         let create_context = |arc| ArcContext { program, network, bindings, arc, prefix: Default::default() };
-        let is_false = |context| decide_condition(condition, &context, &mut remaining_count) == Some(false);
+        let is_false =
+            |context| decide_condition(condition, (&context, &constants), &mut remaining_count) == Some(false);
         match network.list_arcs().map(create_context).all(is_false) {
             true => unmatched.push(*span),
             false => has_matched_rule = true,
@@ -191,20 +207,27 @@ fn hash_link_test(condition: &Condition, program: &Program) -> u64 {
 }
 
 /// Returns `None` if the result depends on more than the cells of the link and its routers, or `remaining_count` is used up.
-fn decide_condition(condition: &Condition, context: &ArcContext, remaining_count: &mut usize) -> Option<bool> {
+/// `constants` says for each attribute whether it is such a cell.
+fn decide_condition(
+    condition: &Condition,
+    (context, constants): (&ArcContext, &[bool]),
+    remaining_count: &mut usize,
+) -> Option<bool> {
     *remaining_count = remaining_count.checked_sub(1)?;
     let read_value = |operand: Operand| {
-        let is_cell = operand.get_attribute().is_none_or(|id| context.program.attributes[id].get_column().is_some());
+        let is_cell = operand.get_attribute().is_none_or(|id| constants[id]);
         is_cell.then(|| context.get_value(operand))
     };
     match *condition {
         Condition::Constant(value) => Some(value),
-        Condition::Not(ref operand) => decide_condition(operand, context, remaining_count).map(|value| !value),
+        Condition::Not(ref operand) => {
+            decide_condition(operand, (context, constants), remaining_count).map(|value| !value)
+        }
         Condition::All(ref operands) | Condition::Any(ref operands) => {
             let deciding_value = matches!(condition, Condition::Any(_));
             let mut result = Some(!deciding_value);
             for operand in operands.iter() {
-                match decide_condition(operand, context, remaining_count) {
+                match decide_condition(operand, (context, constants), remaining_count) {
                     Some(value) if value == deciding_value => return Some(value),
                     Some(_) => {}
                     None => result = None,
@@ -224,7 +247,7 @@ mod tests {
     use metaroute_policy::{Sources, compile};
 
     /// Each version has its `deny` rules and the action of `hops`.
-    fn describe_change(versions: [(&str, &str); 2]) -> Option<String> {
+    fn describe_change(versions: [(&str, &str); 2], events: &str) -> Option<String> {
         let links = "router,neighbor,metric\na,b,1\nb,c,2";
         let network = Network::from_csv("name\na\nb\nc", links, "prefix,router").unwrap();
         let [base, policy] = &versions.map(|(rules, action)| {
@@ -236,7 +259,12 @@ mod tests {
             );
             compile(&Sources::new("p.mr", [("p.mr".to_owned(), text)].into())).unwrap()
         });
-        describe_unmatched_rules([base, policy], &network, &network.bind(&policy.program).unwrap())
+        describe_unmatched_rules(
+            [base, policy],
+            &network,
+            &network.bind(&policy.program).unwrap(),
+            &EventScript::parse("events", events).unwrap(),
+        )
     }
 
     #[test]
@@ -257,8 +285,19 @@ mod tests {
             (("", r#"do { add 1, step("b") }"#), ("", r#"do { add 1, step("b"), step("a") }"#), None),
         ] {
             let expected = expected_line.map(|line| format!("p.mr:{line}:"));
-            let warning = describe_change([base, change]);
+            let warning = describe_change([base, change], "");
             assert_eq!(warning.as_ref().map(|text| &text[..7]), expected.as_deref(), "{change:?}: {warning:?}");
         }
+    }
+
+    #[test]
+    fn a_rule_for_a_column_that_an_event_sets_gets_no_warning() {
+        let has_warning = |rule, events| describe_change([("", "add 1"), (rule, "add 1")], events).is_some();
+        assert!(!has_warning("deny link.metric == 7", "link-set a b metric=7"));
+        assert!(has_warning("deny link.metric == 7", "link-down a b"));
+        assert!(has_warning(
+            r#"deny link.metric == 7 and router.name == "a" and neighbor.name == "c""#,
+            "link-set a b metric=7"
+        ));
     }
 }

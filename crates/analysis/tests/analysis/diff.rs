@@ -109,7 +109,8 @@ fn small_diff_names_each_cause_with_an_exact_count() {
     let description = format!("no longer prohibited by the base policy's test.mr:6: {rule}");
     assert_eq!(list_causes(&filtered, &base), [(ChangeKind::Gained, 2, false, description)]);
     let reranked = create_policy("hops, delay", "");
-    assert_eq!(list_causes(&base, &reranked), [(ChangeKind::Changed, 2, false, "ranked by component hops".into())]);
+    let description = "ranked by component hops; test.mr:5 adds `policy test = lex(hops, delay)`";
+    assert_eq!(list_causes(&base, &reranked), [(ChangeKind::Changed, 2, false, description.into())]);
 }
 
 #[test]
@@ -120,7 +121,7 @@ fn indirect_loss_has_the_cause_of_the_change_upstream() {
         compute_diff(&create_triangle(), &create_policy("delay, hops", rule), &create_policy("hops, delay", rule));
     assert_eq!(
         (diff.causes[0].kind, diff.causes[0].description.as_str()),
-        (ChangeKind::Lost, "ranked by component hops")
+        (ChangeKind::Lost, "ranked by component hops; test.mr:5 adds `policy test = filter(lex(hops, delay)) {`")
     );
 }
 
@@ -181,10 +182,14 @@ fn network_update_matches_routers_by_name_and_destinations_by_prefix() {
     let causes =
         diff.causes.iter().map(|cause| (cause.kind, cause.route_count, cause.description.as_str())).collect_vec();
     let expected = [
-        (ChangeKind::Lost, 3, "the prefix is removed"),
-        (ChangeKind::Gained, 4, "the prefix is new"),
-        (ChangeKind::Gained, 1, "the router is new"),
-        (ChangeKind::Changed, 1, "a link or router on the old path is removed"),
+        (ChangeKind::Lost, 3, "the prefix is removed; destinations.csv removes 10.1.0.0/16,c"),
+        (ChangeKind::Gained, 4, "the prefix is new; destinations.csv adds 9.0.0.0/8,a"),
+        (ChangeKind::Gained, 1, "the router is new; routers.csv adds 0"),
+        (
+            ChangeKind::Changed,
+            1,
+            "a link or router on the old path is removed; links.csv removes a,b, links.csv removes b,c",
+        ),
     ];
     assert_eq!(causes, expected);
     assert_eq!(diff.samples.last().unwrap().old_path, ["a", "b", "c"]);

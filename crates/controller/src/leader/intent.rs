@@ -265,7 +265,8 @@ impl JobPlan {
             return None;
         };
         let networks = [base_network.as_ref().unwrap_or(network), network];
-        Some(self.cause_finder.get_or_init(|| CauseFinder::compile([base, policy], networks)).clone())
+        let events = if let Task::DryRun { events, .. } = &self.job.task { events } else { &EventScript::default() };
+        Some(self.cause_finder.get_or_init(|| CauseFinder::compile([base, policy], networks, events)).clone())
     }
 
     /// Finds the causes of the changed routes in the merged output of the slices, unless it has them.

@@ -123,7 +123,8 @@ impl DataFormat {
         rows
     }
 
-    pub(super) fn get_header_and_footer(&self) -> (String, &'static str) {
+    /// Returns the text before and after the rows of a stored file.
+    pub fn get_header_and_footer(&self) -> (String, &'static str) {
         match self {
             Self::VrpCsv => ("ASN,IP Prefix,Max Length\n".to_owned(), "\n"),
             Self::VrpJson => ("{\"roas\":[\n".to_owned(), "\n]}\n"),

@@ -39,11 +39,12 @@ fn describe_forwarding(explanation: &Explanation) -> String {
     match forwarding_matches.is_empty() {
         true => format!("A packet to {forwarding_address} is dropped at {router}."),
         false => format!(
-            "A packet to {forwarding_address} visits {}, matching {}. It is {}{}.",
+            "A packet to {forwarding_address} visits {}, matching {}. It is {}{}.{}",
             forwarding_path.join(" "),
             matches.join(", then "),
             explanation.forwarding_outcome,
-            explanation.discarding_rule.iter().map(|rule| format!(" by {rule}")).join("")
+            explanation.discarding_rule.iter().map(|rule| format!(" by {rule}")).join(""),
+            if explanation.has_delivering_branch { " Packets on another branch are delivered." } else { "" }
         ),
     }
 }

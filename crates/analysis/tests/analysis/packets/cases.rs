@@ -99,7 +99,10 @@ fn rule_is_the_cause_of_its_loss_when_the_inventory_changes_too() {
     let network = Network::from_csv(&routers, &links, &format!("prefix,router\n{DEFLECTION}")).unwrap();
     let comparison = compare_states(Some((&create_network(DEFLECTION), &base)), (&network, &policy), "", &[], 1);
     let causes = comparison.diff.unwrap().causes.into_iter().map(|cause| cause.description).collect_vec();
-    assert_eq!(causes, [format!("prohibited by test.mr:6: {EDGE_FILTER}"), "the router is new".into()]);
+    assert_eq!(
+        causes,
+        [format!("prohibited by test.mr:6: {EDGE_FILTER}"), "the router is new; routers.csv adds added".into()]
+    );
 }
 
 #[test]
