@@ -95,3 +95,19 @@ rollout before it can give it an effect. The submitted files are archived withou
 It uploaded the whole policy for each check, and fetched it for each version: 76 MB every 12 s for each tab. The client of the command line
 sends chunk hashes, but a browser would have to repeat the chunking of the server. The page has its base, so it sends byte ranges of that.
 A common start and end of each file was not enough for downloads: an RPKI refresh changes rows all over 18 MB.
+
+Each tab also polled four endpoints, fetched the regions after any change, and had the workers simulate the network for its own loads. Now one response
+has all of the state, and is built, encoded and compressed at most twice a second for all tabs. Caching each endpoint by itself was rejected: a tab could
+get regions older than its status, and keep them. A load request shares any computation that has its state or started after it arrived.
+
+A script polled as 70 tabs do, through a follower, for 20 s: 20,000 routers, 59,000 links, 549 prefixes and two workers. One run each, at a load average over 100.
+The old binary was a release build, and the new one a test build with debug assertions. The two changes were not measured apart.
+
+| cores | no tabs | before | after |
+|---|--:|--:|--:|
+| the leader, no event | 0.02 | 0.59 | 0.07 |
+| the leader, a link event every 2 s | 0.03 | 1.39 | 0.21 |
+| the workers, with those events | 0.47 | 1.09 | 0.63 |
+
+Before, the tabs managed only 33 to 47 of their 70 polls a second; now 61 to 66. Most of what remains is the loads, which each tab still downloads
+whole. So does the policy, once at sign-in.

@@ -163,7 +163,7 @@ type Diff = ChangeCounts & {
   causes: { kind: string; description: string; route_count: number; is_estimate: boolean }[];
   links_gaining: LinkLoadChange[];
   links_losing: LinkLoadChange[];
-  samples: { kind: string; prefix: string; router: string; old_path: string[]; new_path: string[] }[];
+  samples: { kind: string; prefix: string; router: string; old_path: string[]; new_path: string[]; cause: string }[];
 };
 type RouteExample = { prefix: string; router: string; path: string[]; failure?: string | null };
 type RouteCount = { count: number; example: RouteExample | null };
@@ -234,6 +234,8 @@ type Verdict = {
     is_emergency: boolean;
   };
   attached_assertions?: string[];
+  is_unchanged?: boolean;
+  restored_assertions?: { version: number; text: string }[];
   detached_versions?: number[];
   undecided_assertions: { text: string; reason: string }[];
   assertions: AssertionResult[];
@@ -269,6 +271,7 @@ type Explanation = {
   path: string[];
   forwarding_address: string;
   forwarding_path: string[];
+  has_delivering_branch: boolean;
   discarding_rule: SourceLine | null;
   forwarding_outcome: "delivered" | "discarded" | "dropped";
   forwarding_matches: { router: string; prefix: string }[];
@@ -323,3 +326,11 @@ type Draft = SourceEdit & {
 
 /** The content of an element. A string is always text, and a falsy value other than 0 is omitted. */
 type Content = Node | string | number | false | null | undefined | Content[];
+
+type Overview = {
+  status: Status;
+  convergence: ConvergenceSample[];
+  refusals: Refusal[];
+  approval_rule: ApprovalRule;
+  regions: RegionGraph | null;
+};

@@ -18,7 +18,7 @@ use axum::{
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
-use metaroute_analysis::{Explanation, LinkLoad, SweepReport};
+use metaroute_analysis::{Explanation, SweepReport};
 use metaroute_network::EventScript;
 use metaroute_policy::Sources;
 use metaroute_protocol::types::*;
@@ -285,16 +285,4 @@ pub(super) async fn get_region(plane: Plane, query: QueryInput<RegionQuery>) -> 
     let name = query?.0.name;
     let (network, status) = tokio::try_join!(plane.get_network(), plane.get_status())?;
     run_computation(move || RegionDetail::from_network(&network, &status, &name).map(Json)).await
-}
-
-/// Wait for convergence, then compute the load of each link direction that carries traffic
-#[utoipa::path(get, path = "/v1/loads", params(AuditRequest), responses((status = OK, body = Vec<LinkLoad>,
-    headers(("Metaroute-State-Id" = String, description = "The stable state that has these loads")))))]
-pub(super) async fn list_link_loads(
-    plane: Plane,
-    caller: Extension<Caller>,
-    query: QueryInput<AuditRequest>,
-) -> ApiResult<Response> {
-    let (state_id, links) = plane.list_link_loads(caller.0, query?.0).await?;
-    Ok(([(crate::http::STATE_ID_HEADER, state_id)], Json(links)).into_response())
 }

@@ -88,9 +88,13 @@ pub(super) async fn route_to_leader(
 fn copy_headers(headers: &HeaderMap) -> HeaderMap {
     let names = [
         header::ACCEPT,
+        header::ACCEPT_ENCODING,
         header::AUTHORIZATION,
+        header::CONTENT_ENCODING,
         header::CONTENT_LENGTH,
         header::CONTENT_TYPE,
+        header::ETAG,
+        header::IF_NONE_MATCH,
         header::WWW_AUTHENTICATE,
         STATE_ID_HEADER,
         VERSION_CONFIRMED_HEADER,

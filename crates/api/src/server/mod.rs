@@ -13,6 +13,7 @@ mod request_handlers;
 mod response_limits;
 mod review_handlers;
 mod routes;
+mod shared_responses;
 mod unknown_input;
 mod unread_body;
 mod web_page;

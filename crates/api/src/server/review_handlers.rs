@@ -3,7 +3,8 @@
 use super::body::{Input, QueryInput};
 use super::control_handlers::{Budgets, Plane};
 use crate::{
-    ApiError, ApiResult, History, HistoryQuery, PolicyEdit, PullRequest, Refusal, SourceReport, run_computation,
+    ApiError, ApiResult, History, HistoryQuery, InventoryTexts, PolicyEdit, PullRequest, Refusal, SourceReport,
+    run_computation,
 };
 use axum::{Json, response::Response};
 use metaroute_merge::{CheckError, MergeVersions, SourceDiff, check_merge, find_invalid_file, merge_policies};
@@ -169,4 +170,28 @@ async fn compute_merge(plane: Plane, mut request: MergeRequest) -> ApiResult<Mer
 #[utoipa::path(get, path = "/v1/refusals", responses((status = OK, body = Vec<Refusal>)))]
 pub(super) async fn list_refusals(plane: Plane) -> ApiResult<Json<Vec<Refusal>>> {
     plane.list_refusals().await.map(Json)
+}
+
+/// Selects a version, by default the newest, or a change request.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct InventoryQuery {
+    version: Option<u64>,
+    verdict: Option<String>,
+}
+
+/// The inventory of a version, or that of a change request
+#[utoipa::path(get, path = "/v1/inventory", params(InventoryQuery), responses((status = OK, body = InventoryTexts)))]
+pub(super) async fn get_inventory(
+    plane: Plane,
+    budgets: Budgets,
+    query: QueryInput<InventoryQuery>,
+) -> ApiResult<Response> {
+    let InventoryQuery { version, verdict } = query?.0;
+    let read = async {
+        let files = plane.pull_version(PullRequest { version, verdict, ..PullRequest::default() }).await?;
+        files.network.ok_or_else(|| ApiError::bad_input(format!("version {} has no stored inventory", files.version)))
+    };
+    budgets.send_versions(read).await
 }

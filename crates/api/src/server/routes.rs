@@ -11,6 +11,7 @@ use super::{
     request_handlers as requests,
     response_limits::ResponseBudgets,
     review_handlers as review,
+    shared_responses::{self as shared, SharedResponses},
     unknown_input::refuse_unknown_input,
     unread_body::discard_unread_body,
     web_page::build_page_router,
@@ -96,7 +97,9 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .routes(routes!(control::list_events))
         .routes(routes!(control::get_regions))
         .routes(routes!(control::get_region))
-        .routes(routes!(control::list_link_loads))
+        .routes(routes!(shared::list_link_loads))
+        .routes(routes!(shared::get_overview))
+        .routes(routes!(review::get_inventory))
         .routes(routes!(requests::list_requests))
         .routes(routes!(requests::get_request))
         .routes(routes!(requests::get_request_files))
@@ -133,6 +136,7 @@ fn list_control_routes() -> OpenApiRouter<Arc<dyn ControlPlane>> {
         .merge(restrict_routes(Right::Deploy, deploy_routes))
         .merge(restrict_routes(Right::Admin, admin_routes))
         .layer(Extension(Arc::new(ChunkIndexes::default())))
+        .layer(Extension(Arc::new(SharedResponses::default())))
 }
 
 /// Enforces `right` and the documented parameters on every route of `router`, and documents the right and the error body.

@@ -1,6 +1,6 @@
 // The client of the HTTP API. The token is kept for this tab only.
 
-import { applyPolicyEdit, encodePolicyEdit } from "./sources.js";
+import { addInventory, applyPolicyEdit, encodePolicyEdit } from "./sources.js";
 
 const TOKEN_KEY = "metaroute-token";
 const RIGHTS = ["read", "verify", "deploy", "admin"];
@@ -52,16 +52,17 @@ function throwUnavailable() {
   throw new ApiError({ kind: "unavailable", message: "The controller that serves this page does not answer." });
 }
 
-/** @type {(path: string, body: object | undefined, accept: string, signal?: AbortSignal) => Promise<Response>} */
-const sendRequest = async (path, body, accept, signal) => {
+/** @type {(path: string, body: object | undefined, accept: string, signal?: AbortSignal, etag?: string) => Promise<Response>} */
+const sendRequest = async (path, body, accept, signal, etag) => {
   const headers = new Headers({
     Authorization: `Bearer ${encodeURI(getToken())}`,
     Accept: accept,
     "Content-Type": "application/json",
+    ...(etag && { "If-None-Match": etag }),
   });
   const options = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal };
-  const response = await fetch(`v1/${path}`, options).catch(throwUnavailable);
-  if (!response.ok) throw new ApiError(await response.json().catch(throwUnavailable));
+  const response = await fetch(`v1/${path}`, { ...options, cache: "no-store" }).catch(throwUnavailable);
+  if (!response.ok && response.status !== 304) throw new ApiError(await response.json().catch(throwUnavailable));
   return response;
 };
 
@@ -74,6 +75,30 @@ const sendRequest = async (path, body, accept, signal) => {
 export async function requestJson(path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS)) {
   return (await sendRequest(path, body, "application/json", signal)).json().catch(throwUnavailable);
 }
+
+/** @type {{ etag: string, overview: Overview } | undefined} */
+let lastOverview;
+
+/** Returns the same object as long as the overview does not change. */
+export async function fetchOverview() {
+  const signal = AbortSignal.timeout(POLL_TIMEOUT_MS);
+  const response = await sendRequest("overview", undefined, "application/json", signal, lastOverview?.etag);
+  if (!lastOverview || response.status !== 304)
+    lastOverview = {
+      etag: response.headers.get("ETag") ?? "",
+      overview: await response.json().catch(throwUnavailable),
+    };
+  return lastOverview.overview;
+}
+
+/** Returns `sources` with the inventory that `query` selects. @type {(sources: Sources, query: string) => Promise<Sources>} */
+export const fetchInventory = async (sources, query) => addInventory(sources, await requestJson(`inventory?${query}`));
+
+/** Returns `base` with the files of its inventory. @type {(base: VersionSource) => Promise<VersionSource>} */
+export const fetchBaseInventory = async (base) => ({
+  ...base,
+  source: await fetchInventory(base.source, `version=${base.version}`),
+});
 
 /** @returns {Promise<{ links: LinkLoad[], stateId: string | null }>} */
 export async function fetchLinkLoads() {

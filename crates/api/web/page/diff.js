@@ -82,6 +82,7 @@ export function createRouteDiff(diff) {
     `${sample.prefix} at ${sample.router}`,
     createPath(sample.old_path),
     createPath(sample.new_path),
+    createElement("code", sample.cause),
   ]);
   const hasEstimate = diff.causes.some((cause) => cause.is_estimate);
   return [
@@ -101,7 +102,7 @@ export function createRouteDiff(diff) {
       createLinks("Links that gain the most", diff.links_gaining),
       createLinks("Links that lose the most", diff.links_losing),
     ),
-    createTableCard("Sample paths", ["Change", "Route", "Before", "After"], samples),
+    createTableCard("Sample paths", ["Change", "Route", "Before", "After", "Cause"], samples),
   ];
 }
 

@@ -65,6 +65,10 @@ export const updateDraft = (fields) => setDraft({ ...draft, ...fields });
 export const startDraft = (base, sources = base.source, message = "") =>
   setDraft({ ...createDraft(base), sources, message });
 
+/** `base` is that of the draft with its inventory. @param {VersionSource} base */
+export const addBaseFiles = (base) =>
+  setDraft({ ...draft, base, sources: { ...draft.sources, files: { ...base.source.files, ...draft.sources.files } } });
+
 /** Replaces the draft by its merge into `base`. @type {(base: VersionSource, sources: Sources) => void} */
 export const applyMerge = (base, sources) =>
   setDraft({

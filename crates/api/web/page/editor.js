@@ -1,8 +1,10 @@
 // The policy editor: the draft's files, with a search through all of them.
 
+import { fetchBaseInventory } from "./api.js";
 import { Documents } from "./documents.js";
-import { formatCount, getControl, getElement, setContent } from "./dom.js";
+import { describeError, formatCount, getControl, getElement, setContent } from "./dom.js";
 import {
+  addBaseFiles,
   addDraftListener,
   editFile,
   getDraft,
@@ -14,7 +16,7 @@ import {
   updateDraft,
 } from "./draft.js";
 import { scheduleCheck } from "./proof.js";
-import { listEditedFiles } from "./sources.js";
+import { isInventoryFile, listEditedFiles } from "./sources.js";
 
 /** The most files that the selector lists. */
 const MAX_LISTED_COUNT = 200;
@@ -58,7 +60,21 @@ export function initializeEditor() {
   };
   searchField.onkeydown = (event) => void (event.key === "Escape" && focusEditor());
   getElement("reset").onclick = () => openVersion(getNewestVersion());
+  getElement("open-inventory").onclick = () =>
+    openInventory().catch((error) => setContent(getElement("search-result"), describeError(error)));
   addDraftListener(showDraft);
+}
+
+/** Adds the inventory of the draft's base to its files, unless it has it, and shows the links. */
+async function openInventory() {
+  const { base } = getDraft();
+  if (!Object.keys(base.source.files).some(isInventoryFile)) {
+    const extended = await fetchBaseInventory(base);
+    if (getDraft().base !== base || isLocked()) return;
+    addBaseFiles(extended);
+  }
+  documents.showFile(Object.keys(shownSources.files).filter(isInventoryFile)[1]);
+  showFileNames();
 }
 
 /**

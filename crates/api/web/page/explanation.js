@@ -13,6 +13,10 @@ const viewport = new MapViewport("Regions on the path");
 const sortProhibitedFirst = (candidates) =>
   candidates.toSorted((left, right) => Number(right.outcome === "prohibited") - Number(left.outcome === "prohibited"));
 
+/** @param {Candidate} stop */
+const describeOffer = ({ router, next_hop }) =>
+  router === next_hop ? `${router} originates` : `${router} from ${next_hop}`;
+
 /** Lists the routers of the path, with a break at `stop`. @type {(explanation: Explanation, stop: Candidate | undefined, map: RegionMap) => Content} */
 const createHops = ({ router, path }, stop, map) => {
   const createHop = (/** @type {string} */ name, style = "") =>
@@ -24,7 +28,12 @@ const createHops = ({ router, path }, stop, map) => {
   if (!stop) return path.map((name) => createHop(name));
   return [
     [...new Set([router, stop.router])].map((name) => createHop(name, "unreached")),
-    createElement("li.break.bad", `✕ Stopped between ${stop.next_hop} and ${stop.router}`),
+    createElement(
+      "li.break.bad",
+      stop.router === stop.next_hop
+        ? `✕ Stopped at its origin, ${stop.router}`
+        : `✕ Stopped between ${stop.next_hop} and ${stop.router}`,
+    ),
     stop.path.slice(1).map((name) => createHop(name)),
   ];
 };
@@ -44,7 +53,7 @@ function createForwarding(explanation) {
   const isDelivered = forwarding_outcome === "delivered";
   if (!forwarding_matches.length || (isDelivered && forwarding_path.join(" ") === path.join(" "))) return;
   return createCard(
-    `Packets to ${forwarding_address} ${isDelivered ? "take another path" : `are ${forwarding_outcome}`}`,
+    `${explanation.has_delivering_branch ? "Some packets" : "Packets"} to ${forwarding_address} ${isDelivered ? "take another path" : `are ${forwarding_outcome}`}`,
     createPath(forwarding_path),
     forwarding_matches.map(({ router, prefix }) => createElement("p.muted", `${router} matches ${prefix}.`)),
     rule && createElement("p", `Discarded by ${rule.file}:${rule.line}: `, createElement("code", rule.text)),
@@ -94,7 +103,7 @@ export const createExplanation = (explanation, map, status, findEdit) => {
     causes.map(({ stop, label, isProbable }, index) =>
       createElement(
         `p.notice.${isProbable || !(index || intactPath) ? "bad" : ""}`,
-        `${stop.router} from ${stop.next_hop}: ${stop.reason}`,
+        `${describeOffer(stop)}: ${stop.reason}`,
         label && [" ", createElement("strong", `(${label})`)],
       ),
     ),
@@ -107,7 +116,10 @@ export const createExplanation = (explanation, map, status, findEdit) => {
     createElement("ol.hops", createHops(explanation, stop, map)),
     origins.length > 0 && createElement("p.muted", `Originated by ${origins.join(", ")}.`),
   );
-  const stops = explanation.stops.map((stop) => [createPath([stop.router, stop.next_hop]), stop.reason]);
+  const stops = explanation.stops.map((stop) => [
+    stop.router === stop.next_hop ? describeOffer(stop) : createPath([stop.router, stop.next_hop]),
+    stop.reason,
+  ]);
   const sortedCandidates = stop ? sortProhibitedFirst(explanation.candidates) : explanation.candidates;
   const candidates = sortedCandidates.map(({ outcome, next_hop, reason, weight, path }) => [
     createBadge(outcome === "lost" ? "worse" : outcome),

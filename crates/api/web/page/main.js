@@ -1,7 +1,16 @@
 // Signs in, switches between the views, and polls the cluster's state.
 
 import { refreshActions } from "./actions.js";
-import { ApiError, POLL_TIMEOUT_MS, fetchVersion, getToken, isInHistory, requestJson, setToken } from "./api.js";
+import {
+  ApiError,
+  POLL_TIMEOUT_MS,
+  fetchOverview,
+  fetchVersion,
+  getToken,
+  isInHistory,
+  requestJson,
+  setToken,
+} from "./api.js";
 import { saveControllers, showConnected, showDisconnected } from "./connection.js";
 import { getControl, getElement, retryFailedRequests, setContent } from "./dom.js";
 import {
@@ -37,8 +46,10 @@ const POLL_INTERVAL_MS = 1000;
 /** Holds the reason for the end of a session across the reload. */
 const END_REASON_KEY = "metaroute-session-end";
 
-/** The JSON text of the state on the page, and the committed and deployed versions of its history. */
-let shownState = "";
+/** @type {Overview | undefined} */
+let shownOverview;
+/** The notice about the loads on the page, and the committed and deployed versions of its history. */
+let shownNotice = "";
 let shownVersions = "";
 /** @type {Promise<unknown> | undefined} */
 let reviewRefresh;
@@ -56,39 +67,29 @@ function showSession(isSignedIn) {
   for (const element of document.querySelectorAll("[data-session]")) element.toggleAttribute("hidden", !isSignedIn);
 }
 
-/** @param {string} path */
-const fetchState = (path) => requestJson(path, undefined, AbortSignal.timeout(POLL_TIMEOUT_MS));
-
 /**
- * Fetches the status, and the larger parts of the state only if that has changed.
+ * Fetches the overview, and shows it if it has changed.
  * @param {Identity} identity
  */
 async function refreshState(identity) {
-  /** @type {[Status, ConvergenceSample[], Refusal[], { rule: ApprovalRule }]} */
-  const [status, samples, refusals, approval] = await Promise.all([
-    fetchState("status"),
-    fetchState("convergence"),
-    fetchState("refusals"),
-    fetchState("approval"),
-  ]);
-  setApprovalRule(approval.rule);
+  const overview = await fetchOverview();
+  const { status, convergence, refusals, regions } = overview;
+  setApprovalRule(overview.approval_rule);
   saveControllers(status.nodes.filter((node) => node.role === "controller"));
   const versions = `${status.committed_version} ${status.deployed_version}`;
   const routesKey = JSON.stringify([versions, status.state_id, status.events, status.outage, hasWorkers(status)]);
   const loads = pollLoads(status, hasWorkers(status));
-  const state = JSON.stringify([status, samples, refusals, loads.notice]);
-  if (state !== shownState) {
+  if (overview !== shownOverview || loads.notice !== shownNotice) {
     clearOutdatedLookup(status, routesKey);
     showIncidents(status, loads);
     showStatus(status);
     showRollouts(status.rollouts);
     showRefusals(refusals);
-    showConvergence(samples);
+    showConvergence(convergence);
     setGateInputs(status);
-    const [graph, newest] = await Promise.all([
-      fetchState("regions"),
-      status.committed_version !== getNewestVersion().version && fetchVersion(undefined, getNewestVersion()),
-    ]);
+    const graph = regions ?? { regions: [], links: [] };
+    const newest =
+      status.committed_version !== getNewestVersion().version && (await fetchVersion(undefined, getNewestVersion()));
     if (newest) setNewestVersion(newest);
     const { base } = getDraft();
     if (versions !== shownVersions && !base.isDiscarded && !(await isInHistory(base))) discardBase(base);
@@ -98,7 +99,7 @@ async function refreshState(identity) {
     if (versions !== shownVersions) setRecentVersions(await loadHistory(identity));
     setExploredNetwork(status, map, routesKey);
     if (!shownVersions) [showHistoryDetail, showRequestDetail].forEach((show) => show());
-    [shownState, shownVersions] = [state, versions];
+    [shownOverview, shownNotice, shownVersions] = [overview, loads.notice, versions];
   }
   // A slow or failed read of these says nothing about the cluster, and the next poll repeats it.
   reviewRefresh ??= Promise.allSettled([refreshRequests(), refreshRequestPanels(), refreshActions()]).finally(
@@ -110,7 +111,7 @@ async function refreshState(identity) {
 
 async function startSession() {
   /** @type {Identity} */
-  const identity = await fetchState("identity");
+  const identity = await requestJson("identity", undefined, AbortSignal.timeout(POLL_TIMEOUT_MS));
   await restoreDraft(identity);
   setContent(getElement("identity"), `${identity.name} (${identity.right})`);
   setReviewer(identity);
@@ -143,7 +144,7 @@ async function runSession() {
       identity ??= await startSession();
       await refreshState(identity);
     } catch (error) {
-      shownState = "";
+      shownOverview = undefined;
       if (error instanceof ApiError && error.kind === "unauthenticated") {
         setToken("");
         return identity ? endSession(error.message) : showLogin(error.message);

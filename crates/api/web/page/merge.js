@@ -4,6 +4,7 @@ import { describeMissingRight, fetchMerge, requireBase } from "./api.js";
 import { createButton, createElement, createErrorNotice, getControl, getElement, setContent } from "./dom.js";
 import { addDraftListener, applyMerge, getDraft, getNewestVersion, isEdited, isLocked, undoMerge } from "./draft.js";
 import { focusEditor, openVersion } from "./editor.js";
+import { isInventoryFile, listEditedFiles } from "./sources.js";
 import { fetchComparison } from "./version.js";
 
 /** Matches a conflict that has no position, with the name of its file. */
@@ -34,7 +35,9 @@ async function showNewerVersions() {
   const range =
     newest.version > base.version && !base.isDiscarded ? `${base.version}-${newest.version}-${newest.source_hash}` : "";
   getElement("newer-versions").hidden = !range;
-  Object.assign(getElement("merge"), { hidden: !isEdited(), disabled: isLocked() || Boolean(missingRight) });
+  // Only the gate merges inventories.
+  const isMergeable = isEdited() && !listEditedFiles(base.source, sources).some(isInventoryFile);
+  Object.assign(getElement("merge"), { hidden: !isMergeable, disabled: isLocked() || Boolean(missingRight) });
   Object.assign(getElement("undo-merge"), { hidden: !beforeMerge, disabled: isLocked() });
   getControl("load-newest").disabled = isLocked();
   if (range !== shownRange || sources !== mergedSources || isLocked()) setContent(conflictOutput);

@@ -12,6 +12,7 @@ const LABELS = {
   loop: "Allow forwarding loops",
   leak: "Allow route leaks",
   "unknown-name": "Allow unknown names",
+  truncation: "Allow a smaller RPKI export",
   overload: "Allow overloaded links",
   assertion: "Allow assertion violations",
 };

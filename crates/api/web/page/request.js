@@ -1,6 +1,14 @@
 // One change request: its state and approvals, and the buttons that review and deploy it.
 
-import { describeMissingRight, fetchVersion, requestJson, requestWithIdleTimeout, requestWrite } from "./api.js";
+import {
+  describeMissingRight,
+  fetchBaseInventory,
+  fetchInventory,
+  fetchVersion,
+  requestJson,
+  requestWithIdleTimeout,
+  requestWrite,
+} from "./api.js";
 import { createSourceDiff, listChangedTables } from "./diff.js";
 import {
   createBadge,
@@ -156,12 +164,7 @@ class RequestPanel {
         ),
       verdict &&
         getDraft().submission.verdict !== verdict &&
-        createAction(
-          "Open in editor",
-          () => this.#openRequest(verdict),
-          listChangedTables(verdict.inventory_diff).length > 0 &&
-            `It edits the inventory. Use pull --verdict ${this.id}.`,
-        ),
+        createAction("Open in editor", () => this.#openRequest(verdict)),
       isPending &&
         createAction(
           "Close request",
@@ -193,12 +196,14 @@ class RequestPanel {
   }
 
   /** @param {Verdict} verdict */
-  async #openRequest({ base_version, message = "", overrides, attached_assertions = [] }) {
+  async #openRequest({ base_version, message = "", overrides, attached_assertions = [], inventory_diff }) {
     const newest = getNewestVersion();
-    const base = base_version === newest.version ? newest : await fetchVersion(base_version, newest);
+    let base = base_version === newest.version ? newest : await fetchVersion(base_version, newest);
     const edit = await requestJson(`${this.path}/files`);
     if (!base) return;
-    const sources = applyPolicyEdit(base.source, edit);
+    let sources = applyPolicyEdit(base.source, edit);
+    if (listChangedTables(inventory_diff).length)
+      [base, sources] = await Promise.all([fetchBaseInventory(base), fetchInventory(sources, `verdict=${this.id}`)]);
     openVersion(base, { sources, message, overrides, assertions: attached_assertions.join("; ") });
   }
 }

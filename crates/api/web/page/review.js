@@ -24,7 +24,7 @@ import {
 } from "./draft.js";
 import { OverrideControls, confirmChange, formatOverrides } from "./overrides.js";
 import { createRequestPanel } from "./request.js";
-import { encodePolicyEdit } from "./sources.js";
+import { encodePolicyEdit, findEditedInventory } from "./sources.js";
 import { resolveRollout, showSubmission, submitChange } from "./submission.js";
 import { MERGE_ADVICE } from "./verdict.js";
 
@@ -114,8 +114,13 @@ const preparePolicy = async ({ base, sources }, expectedVersion) => {
     }
     delete policy.files[name];
   }
+  const network = findEditedInventory(base.source, sources);
   if (expectedVersion === undefined || expectedVersion === base.version)
-    return { policy_edit: encodePolicyEdit(base, policy), base_version: base.version };
+    return { policy_edit: encodePolicyEdit(base, policy), network, base_version: base.version };
+  if (network)
+    throw createInputError(
+      'To merge an edit of the inventory with overrides, select Verify, then "Deploy this request".',
+    );
   const newest = getNewestVersion();
   const target = newest.version === expectedVersion ? newest : await fetchVersion(expectedVersion, newest);
   if (!target) throw createInputError(`Version ${expectedVersion} is not in the history.`);
@@ -125,10 +130,7 @@ const preparePolicy = async ({ base, sources }, expectedVersion) => {
       `The draft conflicts with version ${expectedVersion}:\n${merge.conflicts.join("\n")}\n${MERGE_ADVICE}`,
     );
   }
-  const policy_edit = encodePolicyEdit(target, merge.policy);
-  if (!Object.keys(policy_edit.files).length)
-    throw createInputError(`Version ${expectedVersion} already has this edit, so it changes nothing.`);
-  return { policy_edit, base_version: expectedVersion };
+  return { policy_edit: encodePolicyEdit(target, merge.policy), base_version: expectedVersion };
 };
 
 function showReview() {

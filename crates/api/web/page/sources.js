@@ -12,6 +12,28 @@ export const listEditedFiles = (base, sources) => {
   return names;
 };
 
+/** The editor has the CSV files of an inventory among those of the policy, under names with this prefix. */
+const INVENTORY_PREFIX = "inventory: ";
+
+/** @param {string} name */
+export const isInventoryFile = (name) => name.startsWith(INVENTORY_PREFIX);
+
+/** `tables` has the text of each table, by name. @type {(sources: Sources, tables: Record<string, string | null>) => Sources} */
+export const addInventory = (sources, tables) => {
+  const files = Object.entries(tables).flatMap(([name, text]) =>
+    text ? [[`${INVENTORY_PREFIX}${name}.csv`, text]] : [],
+  );
+  return { ...sources, files: { ...sources.files, ...Object.fromEntries(files) } };
+};
+
+/** Returns the tables of the inventory of `sources`, if it differs from that of `base`. @type {(base: Sources, sources: Sources) => object | undefined} */
+export const findEditedInventory = (base, sources) => {
+  const names = Object.keys({ ...base.files, ...sources.files }).filter(isInventoryFile);
+  if (names.every((name) => base.files[name] === sources.files[name])) return;
+  const getTable = (/** @type {string} */ name) => name.slice(INVENTORY_PREFIX.length, -".csv".length);
+  return Object.fromEntries(names.map((name) => [getTable(name), sources.files[name] || undefined]));
+};
+
 /** @param {string} text */
 const encodeText = (text) => new TextEncoder().encode(text);
 
@@ -33,13 +55,14 @@ const encodeTextEdit = (oldText, newText) => {
   return [[0, startLength], newText.slice(start, end), [oldLength - endLength, oldLength]];
 };
 
-/** Returns `sources` as an edit of `base`. @type {(base: VersionSource, sources: Sources) => PolicyEdit} */
+/** Returns the policy of `sources` as an edit of `base`. @type {(base: VersionSource, sources: Sources) => PolicyEdit} */
 export const encodePolicyEdit = ({ version, source }, sources) => {
-  const removedNames = Object.keys(source.files).filter((name) => !Object.hasOwn(sources.files, name));
-  const edits = listEditedFiles(source, sources).map((name) => [
-    name,
-    encodeTextEdit(source.files[name] ?? "", sources.files[name]),
-  ]);
+  const removedNames = Object.keys(source.files).filter(
+    (name) => !Object.hasOwn(sources.files, name) && !isInventoryFile(name),
+  );
+  const edits = listEditedFiles(source, sources)
+    .filter((name) => !isInventoryFile(name))
+    .map((name) => [name, encodeTextEdit(source.files[name] ?? "", sources.files[name])]);
   return {
     version,
     root: sources.root,

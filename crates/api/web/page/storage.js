@@ -1,6 +1,6 @@
 // Keeps each user's draft in the tab's session storage, so that it survives a reload.
 
-import { fetchVersion } from "./api.js";
+import { fetchBaseInventory, fetchVersion } from "./api.js";
 import { getElement } from "./dom.js";
 import {
   addDraftListener,
@@ -13,6 +13,7 @@ import {
   startDraft,
   updateDraft,
 } from "./draft.js";
+import { isInventoryFile } from "./sources.js";
 
 /**
  * A file is null if it equals that of the base. `rollout` is that of a submission whose outcome is outstanding.
@@ -59,7 +60,8 @@ const encodeEdit = ({ base, sources }) => ({
 const decodeEdit = async (stored, newest) => {
   const { version, hash, root } = stored;
   const record = version === newest.version ? newest : await fetchVersion(version, newest);
-  const base = record && (hash ?? record.source_hash) === record.source_hash ? record : undefined;
+  let base = record && (hash ?? record.source_hash) === record.source_hash ? record : undefined;
+  if (base && stored.files.some(([name]) => isInventoryFile(name))) base = await fetchBaseInventory(base);
   const getBaseText = (/** @type {string} */ name) => (base ?? newest).source.files[name] ?? "";
   const sources = {
     root,

@@ -101,7 +101,7 @@ function createSummary(verdict, controls, deployedVersion) {
     createBadge(outdatedReason ? "warning" : verdict.state, outdatedReason ? "passed, outdated" : verdict.state),
     deployedVersion && [" ", createBadge("deployed", `since deployed as version ${deployedVersion}`)],
     ` ${verdict.policy_name}`,
-    verdict.version && ` as version ${verdict.version}`,
+    verdict.version && `${verdict.is_unchanged ? " already" : ""} as version ${verdict.version}`,
   ];
   return createElement(
     `div.notice.${outdatedReason ? "warning" : getTone(verdict.state)}`,
@@ -114,6 +114,7 @@ function createSummary(verdict, controls, deployedVersion) {
         createAge(verdict.time),
         verdict.message && `: ${verdict.message}`,
       ),
+    verdict.is_unchanged && createElement("p", createElement("strong", "It changes nothing, so it made no version.")),
     outdatedReason && createElement("p", createElement("strong", outdatedReason)),
     verdict.merge_base_version &&
       verdict.diff &&
@@ -148,7 +149,12 @@ function createSummary(verdict, controls, deployedVersion) {
 }
 
 /** @param {Verdict} verdict */
-function createAuthorization({ authorization, attached_assertions = [], detached_versions = [] }) {
+function createAuthorization({
+  authorization,
+  attached_assertions = [],
+  detached_versions = [],
+  restored_assertions = [],
+}) {
   const { is_emergency, change_request: id, approvers = [], deployer } = authorization ?? {};
   const lines = [
     is_emergency && createElement("strong", "Emergency rollback, without approval."),
@@ -157,6 +163,10 @@ function createAuthorization({ authorization, attached_assertions = [], detached
       ` approved by ${approvers.join(", ") || "nobody"}, submitted by ${deployer}.`,
     ],
     ...attached_assertions.map((text) => ["Until it is undone: ", createElement("code", text)]),
+    ...restored_assertions.map(({ version, text }) => [
+      `Again until version ${version} is undone: `,
+      createElement("code", text),
+    ]),
     ...detached_versions.map((version) => `It ends the assertions that are attached to version ${version}.`),
   ];
   return lines.map((line) => line && createElement("p", line));

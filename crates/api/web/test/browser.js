@@ -7,6 +7,7 @@ import { after, afterEach } from "node:test";
 import { chromium } from "playwright-core";
 import { Cluster } from "./cluster.js";
 
+export const OVERVIEW_URL = "**/v1/overview";
 export const cluster = new Cluster();
 const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 export const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
@@ -60,6 +61,13 @@ export async function assertInViewport(selector) {
     `${selector} is at ${JSON.stringify(box)} in ${JSON.stringify(size)}`,
   );
 }
+
+/** Replaces the status that the page gets, until `page.unroute(OVERVIEW_URL)`. @param {object} status */
+export const replaceStatus = (status) =>
+  page.route(OVERVIEW_URL, async (route) => {
+    const response = await route.fetch({ headers: { ...route.request().headers(), "if-none-match": "" } });
+    await route.fulfill({ json: { ...(await response.json()), status } });
+  });
 
 /** @param {string} name */
 export async function saveScreenshot(name) {

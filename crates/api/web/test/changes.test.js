@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import {
+  OVERVIEW_URL,
   clickButton,
   cluster,
   explainRoute,
@@ -10,6 +11,7 @@ import {
   openView,
   page,
   readSource,
+  replaceStatus,
   saveScreenshot,
   signIn,
   waitForText,
@@ -213,11 +215,11 @@ test("a split, a mismatch and an unconfirmed version are named on every view", a
     mismatch: "3 routes differ",
     is_version_confirmed: false,
   };
-  await page.route("**/v1/status", (route) => route.fulfill({ json }));
+  await replaceStatus(json);
   await waitForText("#summary", "mismatch incomplete split version unconfirmed");
   await waitForText("#outage .bad", "may have wrong routes: 3 routes differ");
   await waitForText("#outage", "worker-1 | worker-2");
-  await page.unroute("**/v1/status");
+  await page.unroute(OVERVIEW_URL);
 });
 
 test("the header does not say converged while the state is unknown", async () => {

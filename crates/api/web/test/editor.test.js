@@ -170,7 +170,7 @@ test("a change of latency has a direction", async () => {
 test("an old verdict has its author, time and age, and is not green", async () => {
   await openView("Link to this verdict");
   await waitForText("#history-detail .notice.good", /By alice, .*\d:\d\d.*under a minute ago/);
-  const version = await deployAsColleague((text) => text.replace("901", "902"));
+  const version = await deployAsColleague((text) => `${text}\n# later\n`);
   await page.clock.setSystemTime(Date.now() + 3 * 3600_000);
   await page.reload();
   await waitForText("#history-detail .notice.warning", new RegExp(`outdated.*3 hours ago.*Version ${version} was`));

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import {
+  OVERVIEW_URL,
   browser,
   clickButton,
   cluster,
@@ -12,6 +13,7 @@ import {
   openPage,
   openView,
   page,
+  replaceStatus,
   saveScreenshot,
   signIn,
   waitForText,
@@ -177,7 +179,7 @@ test("a rollout that stays committed is not shown as deployed", async () => {
   // A signal cannot stop a worker exactly between the commit and the activation, so the test edits the responses.
   const reason = "the version lacks the acknowledgment of worker-2";
   const status = await cluster.runCommand("status");
-  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await replaceStatus(status);
   await page.route("**/v1/rollouts", async (route) => {
     const verdict = await cluster.runCommand("rollout", "policy.mr", "--base-version=1");
     const { request_id, version } = verdict;
@@ -195,7 +197,7 @@ test("a rollout that stays committed is not shown as deployed", async () => {
   await waitForText("#rollouts tr", /committed as v\d.*worker-2/);
   await waitForText("#summary", "committed, v1 deployed");
   await saveScreenshot("committed");
-  await page.unroute("**/v1/status");
+  await page.unroute(OVERVIEW_URL);
   await page.locator("#rollouts .card").waitFor({ state: "detached" });
   assert.equal(await page.textContent("#refusals"), "");
 });
@@ -214,13 +216,13 @@ test("the banner names faulty and replaced workers, the standbys, and why rollou
     ],
     replacements: [{ time: "2027-01-10T12:00:00Z", worker: "worker-1", successor: "worker-7", fault: "restarting" }],
   };
-  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await replaceStatus(status);
   await waitForText(
     "#outage",
     /worker-1 is restarting, and worker-7 has replaced it\. worker-2 is silent, and worker-8/,
   );
   await waitForText("#outage", /1 of 3 standbys are available.*Rollouts are blocked: cannot reach worker-2/);
-  await page.unroute("**/v1/status");
+  await page.unroute(OVERVIEW_URL);
 });
 
 test("a lookup and a check that fail in an outage are repeated after it", async () => {

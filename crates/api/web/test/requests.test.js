@@ -14,6 +14,7 @@ import {
   saveScreenshot,
   signIn,
   waitForText,
+  writeSource,
 } from "./browser.js";
 import { deployFiles, editDraft, readNewestVersion, resetPolicy, waitForVersion } from "./policy.js";
 
@@ -156,6 +157,30 @@ test("an emergency needs no approval and is marked, and any other rollback becom
   await waitForText("#history-verdict .request", "needs 1 approval");
   await clickButton("Close request");
   await waitForText("#history-verdict .request .badge", "closed");
+});
+
+test("an edit of the inventory survives a reload, opens for a colleague, and is deployed", async () => {
+  await openView("Policy");
+  await clickButton("Edit the inventory");
+  await waitForText(".cm-content", "router,neighbor");
+  await writeSource(`${await readSource()}a,b\n`);
+  await page.fill("#message", "Connect a and b");
+  await page.reload();
+  await clickButton("Verify");
+  await waitForText("#verdict", "added a b");
+
+  await colleague.getByRole("link", { name: "Requests" }).click();
+  await colleague.getByRole("link", { name: "Connect a and b" }).click();
+  await clickAsColleague("Approve");
+  await clickAsColleague("Open in editor");
+  await colleague
+    .locator("#file option:checked", { hasText: "inventory: links.csv (edited)" })
+    .waitFor({ state: "attached" });
+  await colleague.locator(".cm-line", { hasText: /^a,b$/ }).waitFor();
+  await clickButton("Deploy this request");
+  await waitForText("#verdict .badge", /^deployed$/);
+  await waitForText("#draft-state", /^Based on version \d+$/);
+  assert.equal((await readNewestVersion()).verdict.inventory_diff?.links.added_count, 1);
 });
 
 test("a change of the assertions takes effect with its approvals, and is in the history", async () => {

@@ -9,6 +9,7 @@ import {
   openPage,
   openView,
   page,
+  replaceStatus,
   signIn,
   waitForText,
   writeSource,
@@ -73,7 +74,7 @@ test("an incident of 1,000 workers leaves the views on the screen", async () => 
   const workers = Array.from({ length: 1000 }, (_, index) => `worker-${index + 2}`);
   status.nodes.push(...workers.map((id) => ({ ...status.nodes[3], id, error: "the disk is full" })));
   Object.assign(status.outage, { workers, routers: ["a"], partitions: workers.map((id) => [id]) });
-  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await replaceStatus(status);
   await openView("Network");
   await waitForText("#nodes h2", "1,004");
   await waitForText("#outage", "990 more nodes report a fault");

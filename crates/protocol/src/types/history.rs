@@ -17,7 +17,7 @@ pub struct VerdictQuery {
 }
 
 /// The summary of the verdict of a rollout that was refused or rejected. `message` and `reason` are abbreviated.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Refusal {
     pub request_id: String,
     pub state: VerdictState,
