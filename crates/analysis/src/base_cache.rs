@@ -3,7 +3,7 @@
 use crate::cache::lock_computation;
 use crate::derivation::{is_model_of, is_simulation_of, switch_simulation};
 use crate::error::Result;
-use crate::slice::list_base_destinations;
+use crate::slice::{list_base_destinations, list_destinations_in};
 use crate::{Base, BaseVersion, ModelCache, SliceSet};
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Simulation};
@@ -29,7 +29,7 @@ pub enum Retention {
     Shared,
     /// Also the routes of the change, which are the next base if it is deployed.
     Proposal,
-    /// Only the bases of the same policy that have no other slices.
+    /// After a warm-up: only the bases of the same policy that have no other slices.
     Exclusive,
 }
 
@@ -94,11 +94,14 @@ impl BaseCache {
             return Ok(base);
         }
         let nearest = self.find_nearest(policy, has_events, &destinations);
-        let same_model = self.list_entries().into_iter().find(|entry| is_model_of(entry.model(), policy, network));
+        let same_model = self.list_entries().into_iter().filter(|entry| is_model_of(entry.model(), policy, network));
+        let same_model = same_model.max_by_key(|entry| entry.slices.includes(slices));
         let model =
             self.models.load_model(policy, network, same_model.as_ref().or(nearest.as_ref()).map(Entry::model))?;
-        let previous = nearest.as_ref().map(|entry| &entry.base.simulation);
-        let base = derive_base(nearest.as_ref(), switch_simulation(previous, None, model, &destinations, progress).0);
+        let [previous, sibling] =
+            [&nearest, &same_model].map(|entry| entry.as_ref().map(|entry| &entry.base.simulation));
+        let base =
+            derive_base(nearest.as_ref(), switch_simulation(previous, sibling, model, &destinations, progress).0);
         poll_cancellation();
         // Another inventory divides the destinations differently, so the next verdict could not use its base.
         if network.shares_state_with(changed_network) {
@@ -107,6 +110,23 @@ impl BaseCache {
             if is_proposal { self.push_proposal(entry) } else { self.insert_base(entry) }
         }
         Ok(base)
+    }
+
+    /// As [`Self::load_base`] for the policy and the inventory of `model`, with no events. `changed_network` has none either, and
+    /// may lack some of `destinations`. A policy that does not fit the inventory alone is in the nearest state that it fits.
+    pub(crate) fn load_inventory_base(
+        &self,
+        model: &Model,
+        changed_network: &Network,
+        (slices, destinations): (&SliceSet, &[DestinationId]),
+        progress: &Progress,
+    ) -> Result<Base> {
+        let (policy, mut network) = (model.compiled_policy().clone(), model.network().without_events());
+        if !self.lock_entries().iter().any(|entry| is_model_of(entry.model(), &policy, &network)) {
+            network = model.network().retain_required_events(model.declarations());
+        }
+        let destinations = list_destinations_in(changed_network, destinations);
+        self.load_base(&BaseVersion { policy, network }, changed_network, slices, &destinations, progress)
     }
 
     fn insert_base(&self, entry: Entry) {
@@ -160,11 +180,6 @@ impl BaseCache {
                 && entry.has_policy(model.compiled_policy())
                 && entry.model().network().count_route_events_since(model.network()) > Some(0)
         })
-    }
-
-    /// Whether a cached base shows that `policy` fits `network`.
-    pub(crate) fn has_model(&self, policy: &Arc<CompiledPolicy>, network: &Network) -> bool {
-        self.lock_entries().iter().any(|entry| is_model_of(entry.model(), policy, network))
     }
 
     /// Turns the proposals of `policy`, which is deployed, into bases.

@@ -12,8 +12,8 @@ use crate::recheck::Rechecker;
 use crate::slice::{InventoryLayout, SliceLayout, list_base_destinations};
 use crate::sweep::{FailureScope, LoadCache, SweepOutput, search_slice, split_sweep_slice, sweep_slice};
 use crate::{
-    Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, ModelCache, RecheckScope, Retention, Slice, SliceSet,
-    SweepQuery, Task, compare_simulations,
+    Assertions, Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, ModelCache, RecheckScope, Retention, Slice,
+    SliceSet, SweepQuery, Task, compare_simulations,
 };
 use ipnet::IpNet;
 use itertools::Itertools;
@@ -129,15 +129,13 @@ impl Executor {
                 TaskOutput::DryRun(run.audit_base(slices, &base)?)
             }
             Task::WarmUp { assertions } => {
-                let (base, (events, overrides)) = (Some(BaseVersion::from(&*model)), &Default::default());
-                let run = DryRun { model, version: 0, base, events, assertions, overrides, progress, on_phase: &drop };
                 let shares = slices.list_shares();
                 let shares = if (2..=MAX_SHARE_BASE_COUNT).contains(&shares.len()) { &shares[..] } else { &[] };
                 let parts =
                     [(slices, retention)].into_iter().chain(shares.iter().map(|share| (share, Retention::Shared)));
                 // Verdicts have newer events than the running network.
-                for part in parts.filter(|(slices, _)| !self.bases.has_later_base(&run.model, slices)) {
-                    self.run_dry_run(&run, (None, false), part)?;
+                for part in parts.filter(|(slices, _)| !self.bases.has_later_base(&model, slices)) {
+                    self.warm_up_bases(&model, assertions, part, progress)?;
                 }
                 TaskOutput::Empty
             }
@@ -214,16 +212,36 @@ impl Executor {
         let sweep = sweep.map(|query| self.sweep_change(dry_run, query, slices, &destinations)).transpose()?;
         let (mut output, simulation, without_events) =
             dry_run.run_slices((slices, destinations), &self.bases, skips_inventory)?;
-        match retention {
-            Retention::Shared => {}
-            Retention::Proposal => without_events
+        if retention == Retention::Proposal {
+            without_events
                 .into_iter()
                 .chain([simulation])
-                .for_each(|routes| self.bases.insert_proposal(slices, routes)),
-            Retention::Exclusive => self.bases.retain_subsets(&dry_run.model, slices),
+                .for_each(|routes| self.bases.insert_proposal(slices, routes));
         }
         output.sweep = sweep.map(Box::new);
         Ok(output)
+    }
+
+    /// Caches what a dry run reads of `model` as its base, with and without the events in force.
+    fn warm_up_bases(
+        &self,
+        model: &Model,
+        assertions: &Assertions,
+        (slices, retention): (&SliceSet, Retention),
+        progress: &Progress,
+    ) -> Result<()> {
+        self.load_base(model, slices, progress)?.warm_up(assertions, progress)?;
+        if model.network().has_events_in_force() {
+            let inventory = model.network().without_events();
+            let destinations = self.inventory_layout.list_destinations(&inventory, slices);
+            self.bases
+                .load_inventory_base(model, &inventory, (slices, &destinations), progress)?
+                .warm_up(assertions, progress)?;
+        }
+        if retention == Retention::Exclusive {
+            self.bases.retain_subsets(model, slices);
+        }
+        Ok(())
     }
 
     /// Returns the routes of `model`, which is deployed.

@@ -184,6 +184,11 @@ pub fn list_base_destinations(
     kept.chain(removed).sorted().collect()
 }
 
+/// Returns `destinations` without those that events have added to `network`.
+pub(crate) fn list_destinations_in(network: &Network, destinations: &[DestinationId]) -> Vec<DestinationId> {
+    destinations.iter().copied().filter(|id| id.index() < network.destination_count()).collect()
+}
+
 /// Returns a key that is equal for two destinations only if they are in one slice, in the layout of `network` and in that of its
 /// inventory. A class can span slices. A group of a diff must not, or its samples and rows would depend on them.
 pub(crate) fn get_slice_key(network: &Network, destination: DestinationId) -> impl Ord + use<> {

@@ -4,6 +4,7 @@ use super::side::Side;
 use crate::Assertions;
 use crate::cache::{get_or_compute, lock_computation};
 use crate::error::Result;
+use crate::forwarding::PathForest;
 use metaroute_engine::{Progress, Simulation};
 use metaroute_network::DestinationId;
 use metaroute_policy::poll_cancellation;
@@ -41,6 +42,20 @@ impl Base {
     /// Returns the base of `simulation`. It keeps the cached results that still hold.
     pub fn derive(&self, simulation: Simulation) -> Self {
         Self { ancestors: Arc::new(self.list_ancestors().into()), ..Self::new(simulation) }
+    }
+
+    /// Caches the results of `assertions` and the loads, which each comparison with this base reads.
+    pub(crate) fn warm_up(&self, assertions: &Assertions, progress: &Progress) -> Result<()> {
+        let side = self.load_side(assertions, &[], progress)?;
+        let list_destinations = || self.simulation.classes().iter().flatten().copied();
+        side.load_summaries(list_destinations());
+        let mut forest = PathForest::new(self.simulation.model().network());
+        list_destinations().for_each(|destination| _ = side.load_summary(destination, &mut forest));
+        side.load_traffic();
+        if !assertions.list_route_limits(&side.index.checks).is_empty() {
+            _ = side.list_route_counts();
+        }
+        Ok(())
     }
 
     fn list_ancestors(&self) -> Vec<Ancestor> {

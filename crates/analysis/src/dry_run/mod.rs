@@ -14,7 +14,7 @@ use crate::error::{AnalysisError, Result};
 use crate::gate::list_new_unknown_names;
 use crate::replay::PathEvaluator;
 use crate::scenario::PolicyVersion;
-use crate::slice::list_base_destinations;
+use crate::slice::{list_base_destinations, list_destinations_in};
 use crate::{Assertions, Base, DryRunReport, Overrides, PhaseReport, Scenario, Slice, SliceSet};
 use dead_ends::DeadEndCounts;
 use itertools::Itertools;
@@ -184,25 +184,14 @@ impl<'a> SliceRun<'a> {
             return Ok(None);
         }
         let network = models[1].network().without_events();
-        // A base policy that does not fit the inventory alone is in the nearest state that it fits.
-        let mut base_network = models[0].network().without_events();
-        if !bases.has_model(models[0].compiled_policy(), &base_network) {
-            base_network = models[0].network().retain_required_events(models[0].declarations());
-        }
-        self.output.warnings.extend(base_network.list_events_in_force().first().map(|event| {
+        let base = bases.load_inventory_base(models[0], &network, (&self.slices, &self.destinations), progress)?;
+        self.output.warnings.extend(base.simulation.model().network().list_events_in_force().first().map(|event| {
             format!(
                 "the base policy does not fit the inventory alone, so it keeps events such as `{event}` in every state"
             )
         }));
-        let version = BaseVersion { policy: models[0].compiled_policy().clone(), network: base_network };
-        let base = bases.load_base(&version, &network, &self.slices, &self.list_destinations_in(&network), progress)?;
         let model = bases.models.load_model(models[1].compiled_policy(), &network, Some(base.simulation.model()));
         Ok(self.record_error(None, "the policy does not fit", model)?.map(|model| (base, model)))
-    }
-
-    /// Returns the destinations of this run without those that events have added to `network`.
-    fn list_destinations_in(&self, network: &Network) -> Vec<DestinationId> {
-        self.destinations.iter().copied().filter(|id| id.index() < network.destination_count()).collect()
     }
 
     /// Compares the results of [`Self::load_inventory_state`], and returns the routes of `model`. `changed` has those with events.
@@ -213,7 +202,8 @@ impl<'a> SliceRun<'a> {
         changed: &Simulation,
         bases: &BaseCache,
     ) -> Result<Simulation> {
-        let (destinations, progress) = (self.list_destinations_in(model.network()), self.inputs.progress);
+        let (destinations, progress) =
+            (list_destinations_in(model.network(), &self.destinations), self.inputs.progress);
         let proposal = bases.find_proposal(&model, &self.slices);
         let sibling = proposal.as_ref().unwrap_or(changed);
         let (simulation, totals) =
@@ -292,7 +282,8 @@ impl<'a> SliceRun<'a> {
             ..base.clone()
         });
         let run = DryRun { model, base, events: &EventScript::default(), on_phase: &|_| (), ..*self.inputs };
-        let (mut output, ..) = run.run_slices((&self.slices, self.list_destinations_in(&network)), bases, false)?;
+        let (mut output, ..) =
+            run.run_slices((&self.slices, list_destinations_in(&network, &self.destinations)), bases, false)?;
         let mut comparison = output.states.remove(&Some(0)).expect("a run with a base compares phase 0").comparison;
         comparison.discard_diff_details();
         self.output.rollouts.push((phase, comparison));

@@ -54,6 +54,12 @@ impl Classes {
             }
             map.split_classes(model, destinations).assign_destinations(old.positions.clone())
         } else {
+            let outdated = map
+                .covered_indexes
+                .is_empty()
+                .then(|| old.find_outdated_classes([old_model, model], destinations))
+                .flatten();
+            let destinations = outdated.as_ref().map_or(destinations, |outdated| &outdated.destinations);
             let old_classes = destinations.iter().map(|&destination| find_old_class(destination)).collect_vec();
             let new_destinations =
                 old_classes.iter().positions(Option::is_none).map(|index| destinations[index]).collect_vec();
@@ -67,7 +73,13 @@ impl Classes {
                 }
             };
             let ids = old_classes.into_iter().enumerate().map(find_signature).collect_vec();
-            Self::partition(model, destinations, &ids).sort_by_origins(model, graph)
+            let partition = Self::partition(model, destinations, &ids);
+            match &outdated {
+                Some(outdated) => {
+                    old.replace_classes((model, graph), (outdated, &partition), |id| map.update_signature(id, None))
+                }
+                None => partition.sort_by_origins(model, graph),
+            }
         };
         Arc::new(Self { signatures: map.signatures, ..classes })
     }
@@ -108,7 +120,7 @@ impl<'a> SignatureMap<'a> {
         }
         let (mut classes, mut ids) = (Classes::default(), 0..0);
         let mut members = Vec::new();
-        for run in old.classes.chunk_by(|left, right| left.origins == right.origins) {
+        for run in old.list_runs() {
             poll_cancellation();
             ids = ids.end..ids.end + run.len() as u32;
             let is_split = ids.clone().any(|id| is_changed[id as usize]);

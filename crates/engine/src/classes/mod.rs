@@ -1,14 +1,16 @@
 //! Destination classes: prefixes that have the same live originations, and that the policy cannot tell apart.
 
 mod derive;
+mod events;
 mod exceptions;
 
 pub(crate) use exceptions::Exception;
 
 use crate::graph::Graph;
+use crate::lane_hashes::mix_bits;
 use crate::{Findings, IndexSet, Model, Totals};
 use itertools::Itertools;
-use metaroute_network::{DestinationId, ProfileId};
+use metaroute_network::{DestinationId, Network, ProfileId, RouterId};
 use metaroute_policy::ir::TupleSet;
 use metaroute_policy::{Fact, PrefixList, Scope, Signature, Signatures, poll_cancellation};
 use rayon::prelude::*;
@@ -47,6 +49,8 @@ struct Class {
     signature: SignatureId,
     /// Equal for the classes that have the same live originations and withdrawals on sessions, which are adjacent.
     origins: u32,
+    /// The result of [`hash_origin_routers`].
+    router_hash: u32,
     /// The sum of the digest factors of the destinations.
     prefix_hash: u64,
 }
@@ -106,7 +110,8 @@ impl Classes {
             let destinations = members.iter().map(|&(_, destination)| destination);
             let hashes = destinations.clone().map(|destination| model.network().get_prefix_hash(destination));
             let prefix_hash = hashes.fold(0, u64::wrapping_add);
-            self.push_class(Class { start: 0, end: 0, signature: members[0].0, origins, prefix_hash }, destinations);
+            let (signature, router_hash) = (members[0].0, hash_origin_routers(model.network(), members[0].1));
+            self.push_class(Class { start: 0, end: 0, signature, origins, router_hash, prefix_hash }, destinations);
         }
     }
 
@@ -121,14 +126,7 @@ impl Classes {
         let (network, mut classes) = (model.network(), std::mem::take(&mut self.classes));
         let destinations = std::mem::take(&mut self.destinations);
         classes.par_sort_by_cached_key(|class| {
-            let routers = network.get_originations(destinations[class.start as usize]).iter().map(|entry| entry.router);
-            let live_routers = routers.filter(|&router| network.is_router_live(router));
-            let mut nodes: SmallVec<[_; 6]> = live_routers.map(|router| graph.get_node(router)).collect();
-            nodes.sort_unstable();
-            // Further origins hardly affect the order, and a short key sorts faster.
-            let get_group = |index| nodes.get(index).map_or(0, |&node: &u32| graph.properties[node as usize].group);
-            let first_node = nodes.first().copied();
-            (nodes.len() as u32, get_group(0), get_group(1), get_group(2), first_node, class.origins)
+            (compute_order_key(network, graph, destinations[class.start as usize]), class.origins)
         });
         for class in classes {
             self.push_class(class, destinations[class.start as usize..class.end as usize].iter().copied());
@@ -136,6 +134,11 @@ impl Classes {
         let mut positions = vec![0; network.destination_count()];
         (1..).zip(&self.destinations).for_each(|(number, &destination)| positions[destination.index()] = number);
         self.assign_destinations(Arc::new(positions))
+    }
+
+    /// Yields the classes in *runs* of those with the same `origins`.
+    fn list_runs(&self) -> impl Iterator<Item = &[Class]> {
+        self.classes.chunk_by(|left, right| left.origins == right.origins)
     }
 
     fn assign_destinations(self, positions: Arc<Vec<u32>>) -> Self {
@@ -209,6 +212,25 @@ impl Classes {
     pub(crate) fn compute_totals(&self, class: ClassId, findings: &Findings, live_count: u64) -> Totals {
         findings.compute_totals(self.get_destinations(class), self.get_prefix_hash(class), live_count)
     }
+}
+
+fn list_live_origins(network: &Network, destination: DestinationId) -> impl Iterator<Item = RouterId> {
+    let routers = network.get_originations(destination).iter().map(|entry| entry.router);
+    routers.filter(|&router| network.is_router_live(router))
+}
+
+fn hash_origin_routers(network: &Network, destination: DestinationId) -> u32 {
+    list_live_origins(network, destination).fold(1, |hash, router| mix_bits(hash ^ u64::from(router.0))) as u32
+}
+
+/// Returns a key that is similar for destinations whose origins are close.
+fn compute_order_key(network: &Network, graph: &Graph, destination: DestinationId) -> impl Ord + Copy + Send + use<> {
+    let mut nodes: SmallVec<[_; 6]> =
+        list_live_origins(network, destination).map(|router| graph.get_node(router)).collect();
+    nodes.sort_unstable();
+    // Further origins hardly affect the order, and a short key sorts faster.
+    let get_group = |index| nodes.get(index).map_or(0, |&node: &u32| graph.properties[node as usize].group);
+    (nodes.len() as u32, get_group(0), get_group(1), get_group(2), nodes.first().copied())
 }
 
 fn find_signatures<'a>(
