@@ -12,7 +12,7 @@ const CAPACITY: usize = 5;
 /// then finds a state that precedes its own.
 const ANCHOR_EVENT_COUNT: usize = 1000;
 /// A network keeps every attribute value that an event has had. So it is built from its snapshot again after this many events
-/// and twice those that are in force.
+/// and twice those that are in force, or that its last build applied.
 const MIN_REBUILD_EVENT_COUNT: usize = 100_000;
 
 #[derive(Clone)]
@@ -21,6 +21,8 @@ struct Entry {
     network: Network,
     /// The number of events that have been applied to the inventory.
     applied_count: usize,
+    /// That number when it was last built from a snapshot and the batches since.
+    built_count: usize,
 }
 
 impl Entry {
@@ -48,17 +50,20 @@ impl NetworkCache {
         let names = Vec::from_iter([history.get_first_name()].into_iter().chain(batches.iter().map(|&(_, name)| name)));
         let find_start = |(index, &name): (usize, &StateName)| {
             let entry = entries.iter().find(|entry| entry.key == (inventory, name))?;
-            let is_compact = entry.applied_count < MIN_REBUILD_EVENT_COUNT + 2 * entry.network.count_route_events();
+            let required_count = entry.network.count_route_events().max(entry.built_count);
+            let is_compact = entry.applied_count < MIN_REBUILD_EVENT_COUNT + 2 * required_count;
             (is_compact || index == batches.len() || history.get_snapshot().is_none()).then(|| (index, entry.clone()))
         };
-        let (start, mut entry) = match names.iter().enumerate().rev().find_map(find_start) {
+        let found = names.iter().enumerate().rev().find_map(find_start);
+        let is_cached = found.is_some();
+        let (start, mut entry) = match found {
             Some(found) => found,
             None => {
                 let network = match entries.iter().find(|entry| entry.key.0 == inventory) {
                     Some(entry) => entry.network.without_events(),
                     None => blobs.decode_shared(inventory)?,
                 };
-                let mut entry = Entry { key: (inventory, names[0]), network, applied_count: 0 };
+                let mut entry = Entry { key: (inventory, names[0]), network, applied_count: 0, built_count: 0 };
                 // The first state of a new inventory is named after the last one of its predecessor.
                 let predecessor = entries.iter().find(|old| old.key.1.derive(inventory) == names[0]);
                 match predecessor
@@ -73,6 +78,7 @@ impl NetworkCache {
         };
         batches[start..].iter().try_for_each(|(batch, _)| entry.apply_batch(batch))?;
         entry.key.1 = names[batches.len()];
+        entry.built_count = if is_cached { entry.built_count } else { entry.applied_count };
         let network = entry.network.clone();
         entries.retain(|other| other.key != entry.key);
         entries.push(entry);

@@ -269,11 +269,15 @@ impl Checks {
     /// Returns at least the checks that select the routes or the packets of one of `destinations`.
     pub(crate) fn select_checks(&self, destinations: impl IntoIterator<Item = DestinationId>) -> FixedBitSet {
         let mut selected = FixedBitSet::with_capacity(self.items.len());
-        for destination in destinations {
-            let sets = self.list_represented_destinations(destination).map(|id| self.selection.get_checks(id));
-            sets.chain(self.fallback_checks.get(&destination)).for_each(|checks| selected.union_with(checks));
-        }
+        destinations.into_iter().flat_map(|id| self.list_check_sets(id)).for_each(|checks| selected.union_with(checks));
         selected
+    }
+
+    /// Yields the sets whose union is [`Self::select_checks`] of `destination`.
+    #[inline]
+    pub(crate) fn list_check_sets(&self, destination: DestinationId) -> impl Iterator<Item = &FixedBitSet> {
+        let sets = self.list_represented_destinations(destination).map(|id| self.selection.get_checks(id));
+        sets.chain(self.fallback_checks.get(&destination))
     }
 
     /// Runs the checks that pass `is_selected` on `routers`, which are sorted. `forest` must hold their paths.

@@ -60,9 +60,17 @@ pub(crate) fn check_survival(
     let is_unchanged =
         versions.get(BASE).is_some_and(|(base, _)| is_model_of(base.model(), model.compiled_policy(), model.network()));
     for (kinds, check_indexes) in checks_by_kinds {
-        let mut members = list_members(&prefixes, NEW, &list_destinations(versions));
-        members.extend(list_members(&prefixes, OLD, &list_removed_destinations(versions)));
-        let checks: FixedBitSet = check_indexes.iter().rev().copied().collect();
+        let (checks, mut destinations) =
+            (FixedBitSet::from_iter(check_indexes.iter().rev().copied()), list_destinations(versions));
+        let mut removed = Vec::new();
+        // Few destinations have such a check, so the others are dropped before anything is built for them.
+        match prefixes.merged_tree {
+            None => destinations
+                .retain(|&id| versions[CHANGE].1.checks.list_check_sets(id).any(|set| !set.is_disjoint(&checks))),
+            Some(_) => removed = list_removed_destinations(versions),
+        }
+        let mut members = list_members(&prefixes, NEW, &destinations);
+        members.extend(list_members(&prefixes, OLD, &removed));
         let list_checks = |member: &Member| {
             let selected = prefixes.select_checks(&[member.pair]);
             if selected.is_disjoint(&checks) {
