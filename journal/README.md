@@ -76,6 +76,7 @@ as it was then; [the manual](../README.md#documentation) describes it now. [bugs
 - [The client reads only the changed files](client-file-index.md)
 - [Checking the running network against empty tables](recheck.md)
 - [Verdicts beside a feed of events](verdicts-beside-events.md)
+- [The cost of one epoch of a feed](epochs-of-a-feed.md)
 
 ## Concurrent edits and review
 
