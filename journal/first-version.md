@@ -43,7 +43,7 @@ Routing must not depend on a fetch, because it continues in a partition. So the 
 Only the first slice formats warnings now; all had.
 
 The compiled policy is not in the log, since it depends on the release. A leader takes it from the proposal, or compiles it on another thread. A worker's database names the protocol
-version of its copy, and drops one of another. Such a worker needs a leader or a peer once.
+version of its copy, and drops one of another. Such a worker needs a leader once.
 
 The test of a wrong compilation on the leader found that the plans of the recheck kept naming the wrong blob after the rebuild.
 

@@ -168,6 +168,20 @@ fn a_worker_without_a_quorum_is_confirmed_once_it_has_converged_with_admitted_pe
 }
 
 #[test]
+fn a_worker_whose_compiled_policy_is_of_another_release_recovers_once_it_reaches_the_leader() {
+    let mut cluster = Cluster::start_converged();
+    cluster.partition_nodes(&[1], &[LEADER.0]);
+    cluster.kill_worker(WorkerId(1));
+    cluster.get_disk(WorkerId(1)).snapshot.state.compiled.clear();
+    cluster.start_worker(WorkerId(1));
+    cluster.run_seconds(10);
+    cluster.assert_serving(&[WorkerId(2), WorkerId(3), WorkerId(4)]);
+    cluster.cuts.clear();
+    cluster.run_seconds(3);
+    cluster.assert_converged();
+}
+
+#[test]
 fn a_clock_jump_on_every_worker_costs_only_a_recovery() {
     let mut cluster = Cluster::start_converged();
     (1..=4).map(WorkerId).for_each(|worker| cluster.pause_worker(worker));
