@@ -63,3 +63,28 @@ whose memory had been touched by then. Seconds from the start of the client; one
 
 Until 90% had finished, a worker computed for 24% of the time, was in the kernel for 14%, and waited for 58%. It sent 58 MB instead of 134, and held 0.67 GiB instead of 0.76.
 The last host to build its table took 2.5 times as long as the median for each step, and its plane converged last.
+
+## No job before the first table
+
+In that run a worker spent 3.6 s of CPU on the dry run that the leader starts for every new base, while it built its model and converged. Now it starts no job before it has its first table.
+A second run, on faster machines, asked what that gains. The build of the first run went last on the same machines; it also lacks the other changes between the two runs.
+
+| stage | half; 90%; last of the hosts |
+|---|--:|
+| the leader appends the submission | 4.4 |
+| it proposes the version | 7.4 |
+| a host has stored it | 10.3; 10.7; 11.4 |
+| it has built its table | 13.1; 14.3; 15.8 |
+| it has converged | 20.9; 22.3; 22.7 |
+| the client has its answer | **22.9**, and 22.3 in a repeat; 26.4 with the build of the first run |
+
+Until 90% had finished, a worker computed for 9.0 s (1.2 of them for jobs), was in the kernel for 3.8 s, and was idle for 13.0 s, mostly before the proposal. It held 0.60 GiB.
+Ten rollouts of one edit then took 0.56 to 1.66 s, with a median of 0.87.
+
+## What remains
+
+- The workers are idle until the proposal. They could fetch the compiled policy while the submission replicates, which would save about 2.5 s.
+- The convergence takes 7.8 s at the median, against 2.9 s in `benchmark_convergence`.
+- 16 workers form one plane, in which most paths cross a process boundary. On one overloaded machine, their first rollout took 407 s of CPU for routing, 84 for sockets and 95 for the dry run,
+  or 18 s on 32 cores, with a flat profile. The loss of a worker took 331 and 59, after 4 s of detection. Only smaller planes would reduce that, and
+  [with several planes an outage has no assertions or traffic](planes.md).

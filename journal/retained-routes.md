@@ -38,3 +38,16 @@ On 136 one-core machines at the largest size, in seconds, one run each. The earl
 |---|--:|--:|---|
 | a killed host starts again, until a complete `audit` | 11.2 | **5.1** | its model and routes 2.7, the convergence 0.2 (was 5.0), the audit's job 2.1 |
 | all nodes restart, until a complete `audit` | 24.0 | **11.1** | models: half 2.8, 90% 4.1, last 6.4; the convergence 0.3 (was 7); the audit's job 4.3 |
+
+In another run, one host was killed every 20 s and started 2 s later. Rollouts that did not meet its outage took 0.5 to 1.0 s, as without it. One that did took 4.5 s: the outage 2.3,
+the model and the stored routes 1.8, and the rollout itself 0.4. A wide edit took 15.4 s, of which 5.3 were the return.
+
+With 16 workers in one plane, a return takes 29 s of CPU for routing and sockets, where the loss takes 390. The file has 90 MB for each worker there, and 7 MB with 34 planes.
+
+## What remains
+
+- A rollout still waits for the outage, so one that meets it takes more than three times as long.
+- The file follows a change of the network with a short delay. A worker that is killed in between returns without routes. On a machine with a load of 125 to 150, such a return took longer than
+  the 18 s to the next kill, and three of five rollouts took 17 to 40 s. Storing a prepared table's routes before its commit would close that window.
+- `add-worker` and `evict` still converge the plane from empty tables. Continuing from the old routes would save at most 35%, since the shards would advertise them all again.
+  The old owner of a router has to hand its routes to the new one.
