@@ -25,9 +25,13 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    // Huge pages cost memory and time: see `journal/memory.md`. The allocator requests none, but some kernels default to them.
+    // Huge pages for all memory cost space and time: see `journal/memory.md`. Only the engine requests some.
     #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(true).ok();
+    if std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")
+        .is_ok_and(|mode| mode.contains("[always]"))
+    {
+        rustix::thread::disable_transparent_huge_pages(true).ok();
+    }
     let status = match Arguments::try_parse() {
         Ok(arguments) => {
             let output = output::Output { is_json: arguments.json };

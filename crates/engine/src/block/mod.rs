@@ -40,7 +40,7 @@ pub(crate) use worklist::NodeLanes;
 use crate::compile::PROHIBITED_KEY;
 use crate::graph::{Graph, NodeIndex};
 use crate::schedule::{ASCENT_PHASE, LAST_PHASE, Phase};
-use crate::simd::{InstructionSet, LANE_COUNT, LaneMask, Word};
+use crate::simd::{InstructionSet, LANE_COUNT, LaneMask, Word, allocate_words};
 use crate::{ClassId, Classes, Model};
 use inputs::Inputs;
 use lane_counts::LaneCounts;
@@ -109,6 +109,15 @@ impl State {
         }
     }
 
+    /// Each row keeps its routes, or has none.
+    fn resize_routes(&mut self, model: &Model, graph: &Graph) {
+        let word_count = graph.routers.len() * model.layout.word_count;
+        if self.routes.capacity() < word_count {
+            self.routes = allocate_words(word_count);
+        }
+        self.routes.resize(word_count, NO_ROUTES);
+    }
+
     fn reset(&mut self, offered_lanes: LaneMask) {
         self.changes.clear();
         self.offered_lanes.fill([offered_lanes; 2]);
@@ -134,7 +143,7 @@ impl Block {
         for row in self.state.routes.chunks_mut(model.layout.word_count).take_while(|_| !self.state.has_no_routes) {
             row[..model.layout.key_word_count].fill(NO_ROUTES);
         }
-        self.state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
+        self.state.resize_routes(model, graph);
         self.state.reset(0);
         self.state.overlay = None;
         self.load_inputs((model, graph), (classes, class_ids), None, |state, node, lane| {

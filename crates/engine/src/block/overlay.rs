@@ -127,7 +127,7 @@ impl Block {
     ) {
         self.load_inputs((model, graph), (classes, class_ids), Some(&*table), |_, _, _| ());
         let (used_lanes, state) = (self.used_lanes(), &mut self.state);
-        state.routes.resize(graph.routers.len() * model.layout.word_count, NO_ROUTES);
+        state.resize_routes(model, graph);
         state.reset(LaneMask::MAX);
         let overlay = state.overlay.get_or_insert_with(|| Box::new(Overlay::new(graph.node_count, table.clone())));
         overlay.nodes.drain(..).for_each(|node| overlay.statuses[node as usize] = NodeStatus::default());

@@ -53,6 +53,22 @@ fn prefetch_address(_address: *const i8) {
     };
 }
 
+/// Returns an empty vector for `capacity` words that will all be written, if possible in huge pages. A prefetch that misses
+/// the TLB stalls, and one block has more small pages than the TLB has entries. See `journal/memory.md`.
+pub(crate) fn allocate_words(capacity: usize) -> Vec<Word> {
+    const HUGE_PAGE_SIZE: usize = 2 << 20;
+    let mut words = Vec::<Word>::with_capacity(capacity);
+    let offset = words.as_ptr().cast::<u8>().align_offset(HUGE_PAGE_SIZE);
+    let length = (capacity * size_of::<Word>()).saturating_sub(offset) / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE;
+    let _start = words.as_mut_ptr().cast::<u8>().wrapping_add(offset);
+    #[cfg(target_os = "linux")]
+    if length > 0 {
+        // SAFETY: the range lies within the allocation, and this advice changes no content.
+        unsafe { rustix::mm::madvise(_start.cast(), length, rustix::mm::Advice::LinuxHugepage) }.ok();
+    }
+    words
+}
+
 /// Evaluates `$body` for the first lane of each register, and collects the registers or masks that it yields.
 /// Unlike a closure, it is certain to be inlined.
 macro_rules! collect {
