@@ -96,7 +96,7 @@ impl Simulation {
             let old = find_old_class(representatives[class.index()]).map(|class| &self.tables[class.index()]);
             old.is_some_and(|old| Arc::ptr_eq(old, table))
                 && difference.as_ref().is_some_and(|difference| {
-                    difference.get_changed_origins(class).is_empty() && !difference.has_changed_arc(class, Some(table))
+                    difference.get_changed_origins(class).is_empty() && !difference.has_changed_arc(class, table)
                 })
         };
         Self::from_results(model.clone(), graph, classes, results)
@@ -123,7 +123,7 @@ impl Simulation {
             let class = is_candidate(&destination).then(|| class_ids.next())??;
             let table = &self.tables[self.get_class(translation.find_old_destination(destination)?)?.index()];
             let is_changed =
-                !difference.get_changed_origins(class).is_empty() || difference.has_changed_arc(class, Some(table));
+                !difference.get_changed_origins(class).is_empty() || difference.has_changed_arc(class, table);
             (!is_changed && table.findings.violations.is_empty()).then(|| (table.clone(), 0))
         };
         Some(destinations.iter().map(find_table).collect())
@@ -164,7 +164,7 @@ fn repair_classes<'a>(
         for &router in difference.get_changed_origins(class) {
             old.to_mut().changed_slots.push((router, ORIGINATED_SLOT));
         }
-        if old.changed_slots.is_empty() && !difference.has_changed_arc(class, Some(&old.table)) {
+        if old.changed_slots.is_empty() && !difference.has_changed_arc(class, &old.table) {
             results[class.index()] = Some((old.table.clone(), 0));
         } else if results[class.index()].is_none() {
             outdated[class.index()] = Some(old);

@@ -59,7 +59,11 @@ impl Block {
             let (is_in_place, mut edited) = (budget < u64::MAX && difference.has_spreads(), Vec::new());
             for (change, lanes) in changes {
                 metaroute_policy::poll_cancellation();
-                let node = graph.get_node(change.receiver);
+                let affected = iterate_lanes(lanes).filter(|&lane| change.can_affect(&outdated[lane].table));
+                let (node, lanes) = (graph.get_node(change.receiver), affected.map(|lane| 1 << lane).sum());
+                if lanes == 0 {
+                    continue;
+                }
                 let [selected, better] = self.assess_change((model, graph), (difference, &prefixes), change, lanes);
                 match is_in_place && change.is_edited {
                     true => edited.extend((selected != 0).then_some((node, selected))),

@@ -1,7 +1,9 @@
 //! The extension of each arc: a shared list of steps, then an [`Insertion`] and one *operand* for each key word (see
 //! `KeyMasks`).
 
+use super::Bits;
 use super::assemble::Assembler;
+use super::field::Field;
 use super::functions::Functions;
 use super::lower::{Lowering, RuleIds, Target};
 use super::{Code, ExtensionId, Instruction, Layout, PrefixTests, RuleLists};
@@ -316,6 +318,16 @@ impl Extensions {
 
     pub(crate) fn get_extension(&self, arc: ArcId) -> ExtensionId {
         self.ids[arc.index()]
+    }
+
+    /// Returns a value that `bits` of each route have at least after `arc`.
+    pub(crate) fn get_lower_bound(&self, layout: &Layout, arc: ArcId, bits: Bits) -> u64 {
+        let is_raised = layout.key_masks.get(bits.word).is_some_and(|masks| masks.raised == bits.mask);
+        let is_unmasked = |(field, &may_mask): (&Field, &bool)| !may_mask && field.bits() == bits;
+        match is_raised && layout.fields.iter().zip(&self.choices.may_mask).any(is_unmasked) {
+            true => self.get_operands(arc)[bits.word] & bits.mask,
+            false => 0,
+        }
     }
 
     pub(crate) fn get_insertion(&self, arc: ArcId) -> Insertion {

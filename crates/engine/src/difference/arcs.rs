@@ -1,6 +1,7 @@
 //! Finds the changed arcs, and lowers what remains of the guards of the policy for each.
 
 use super::class_filter::{Filter, Properties};
+use super::offers::OfferingSlots;
 use super::spread::SpreadTable;
 use super::{ArcChange, Budget, Guard, GuardId, UNCONDITIONAL};
 use crate::compile::{Extensions, PrefixTests, Test};
@@ -114,7 +115,9 @@ fn compare_arcs(change: &Change, new: &Model, budget: &mut Budget) -> Option<Arc
             if is_unconditional || !ids.is_empty() {
                 let guard = if is_unconditional { UNCONDITIONAL } else { builder.build_guard(ids, budget)? };
                 let is_edited = is_usable && old_arc.is_some();
-                changes.push(ArcChange { receiver, slot, guard, is_usable, is_edited });
+                let offers =
+                    if is_usable { OfferingSlots::new(new, arc) } else { OfferingSlots::from_unusable_arc(new, arc) };
+                changes.push(ArcChange { receiver, slot, guard, offers, is_edited });
             }
         }
     }

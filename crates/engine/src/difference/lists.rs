@@ -112,10 +112,12 @@ fn list_readers(
         for (slot, &arc) in (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(receiver)) {
             let Some(old_arc) = translation.find_old_arc(arc) else { continue };
             for &index in parts.iter().flat_map(|(ids, results)| &results[ids[old_arc.index()] as usize]) {
-                let (readers, change) = (&mut changes[index as usize], ArcChange::new(receiver, slot));
-                if is_usable(old, old_arc) && is_usable(new, arc) && readers.last() != Some(&change) {
+                let readers = &mut changes[index as usize];
+                let is_listed =
+                    readers.last().is_some_and(|last: &ArcChange| (last.receiver, last.slot) == (receiver, slot));
+                if is_usable(old, old_arc) && is_usable(new, arc) && !is_listed {
                     budget.charge_nodes(1)?;
-                    readers.push(change);
+                    readers.push(ArcChange::new(new, arc, slot));
                 }
             }
         }

@@ -3,6 +3,7 @@
 mod arcs;
 mod class_filter;
 mod lists;
+mod offers;
 mod originations;
 mod overlay;
 mod spread;
@@ -22,6 +23,7 @@ use itertools::Itertools;
 use lists::ListDifference;
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
 use metaroute_policy::{Signatures, poll_cancellation};
+use offers::OfferingSlots;
 use smallvec::SmallVec;
 pub(crate) use spread::Spread;
 use std::{collections::BTreeMap, sync::Arc};
@@ -40,15 +42,23 @@ pub(crate) struct ArcChange {
     pub(crate) receiver: RouterId,
     pub(crate) slot: u32,
     guard: GuardId,
-    is_usable: bool,
+    offers: OfferingSlots,
     /// Whether both models can use the arc, and only the registers of [`ArcDifference::spreads`] differ after it.
     pub(crate) is_edited: bool,
 }
 
 impl ArcChange {
-    /// Returns a change of any kind, for all routes over a usable arc.
-    fn new(receiver: RouterId, slot: u32) -> Self {
-        Self { receiver, slot, guard: UNCONDITIONAL, is_usable: true, is_edited: false }
+    /// Returns a change of any kind, for all routes over `arc`, which has `slot` and is usable in the new `model`.
+    fn new(model: &Model, arc: ArcId, slot: u32) -> Self {
+        let (receiver, offers) = (model.network().get_receiver(arc), OfferingSlots::new(model, arc));
+        Self { receiver, slot, guard: UNCONDITIONAL, offers, is_edited: false }
+    }
+
+    /// Whether it can change a weight, a selection or a tie of the old `table` while the sender keeps its selection.
+    #[inline]
+    pub(crate) fn can_affect(&self, table: &Table) -> bool {
+        let &Self { receiver, slot, offers, .. } = self;
+        offers.can_offer(table) || table.get_slot(receiver.index()) == slot || table.is_tied_slot(receiver, slot)
     }
 }
 
@@ -132,15 +142,9 @@ impl<'a> Difference<'a> {
         self.list_changes(class).map(|changes| changes.len() as u64).sum()
     }
 
-    /// Whether a changed arc can affect `class`. If its old `table` is known, a failed arc that it does not use cannot.
-    pub(crate) fn has_changed_arc(&self, class: ClassId, table: Option<&Table>) -> bool {
-        let is_relevant = |change: &ArcChange| {
-            let &ArcChange { receiver, slot, is_usable, .. } = change;
-            is_usable
-                || table
-                    .is_none_or(|table| table.get_slot(receiver.index()) == slot || table.is_tied_slot(receiver, slot))
-        };
-        self.list_changes(class).flatten().any(is_relevant)
+    /// Whether a changed arc can affect `class`, which has the old `table`.
+    pub(crate) fn has_changed_arc(&self, class: ClassId, table: &Table) -> bool {
+        self.list_changes(class).flatten().any(|change| change.can_affect(table))
     }
 
     /// Whether a changed arc can affect `class`, which is `destination` of `network`, whatever fails.

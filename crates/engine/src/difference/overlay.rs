@@ -38,7 +38,7 @@ impl Difference<'_> {
         let list_sessions = |receiver| {
             let arcs = (FIRST_ARC_SLOT..).zip(network.get_incoming_arcs(receiver));
             let sessions = arcs.filter(|&(_, &arc)| network.is_session(arc) && is_usable(model, arc));
-            sessions.map(move |(slot, _)| ArcChange::new(receiver, slot))
+            sessions.map(move |(slot, &arc)| ArcChange::new(model, arc, slot))
         };
         // Most origins have the same routers.
         let (mut effects, mut slots) = (vec![None; network.router_count()], HashMap::default());
