@@ -62,11 +62,13 @@ pub(crate) struct ParallelRun<'a> {
     classes: &'a Classes,
     progress: &'a Progress,
     idle_blocks: Mutex<Vec<Block>>,
+    /// Whether the first block from empty tables is rechecked, rather than one whose classes decide that.
+    pub(crate) rechecks_first_block: bool,
 }
 
 impl<'a> ParallelRun<'a> {
     pub(crate) fn new(model: &'a Model, graph: &'a Graph, classes: &'a Classes, progress: &'a Progress) -> Self {
-        Self { model, graph, classes, progress, idle_blocks: Mutex::default() }
+        Self { model, graph, classes, progress, idle_blocks: Mutex::default(), rechecks_first_block: true }
     }
 
     /// Converges each of the ascending `class_ids` from empty tables, or from the table of its parent.
@@ -108,10 +110,12 @@ impl<'a> ParallelRun<'a> {
     /// Sets the result of each of `class_ids`, with a table if it `is_kept`.
     fn converge_from_empty(&self, class_ids: &[ClassId], is_kept: &[bool], results: &mut [Option<(ClassState, u64)>]) {
         let class_ids = &self.order_by_reach(class_ids);
+        let first_class = class_ids.first().filter(|_| !self.rechecks_first_block);
+        let offset = first_class.map_or(0, |&class| (self.classes.get_prefix_hash(class) >> u32::BITS) as usize);
         let computed = self.map_blocks(class_ids, |block, index, class_ids| {
             block.load_classes(self.model, self.graph, self.classes, class_ids);
             block.converge_in_phases(self.model, self.graph);
-            let is_rechecked = index % RECHECK_BLOCK_INTERVAL == 0;
+            let is_rechecked = index % RECHECK_BLOCK_INTERVAL == offset % RECHECK_BLOCK_INTERVAL;
             let states = if is_rechecked || class_ids.iter().any(|&class| is_kept[class.index()]) {
                 let create_state = |(table, &class): (Table, &ClassId)| match is_kept[class.index()] {
                     true => ClassState::Kept(Arc::new(table)),

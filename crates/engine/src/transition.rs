@@ -64,7 +64,9 @@ impl Simulation {
         let old_tables: Vec<_> =
             self.tables.par_iter().map(|table| translation.translate_table(table, &graph.format)).collect();
         let find_old_table = |destination| Some(&old_tables[find_old_class(destination)?.index()]);
-        let run = ParallelRun::new(&model, &graph, &classes, progress);
+        let mut run = ParallelRun::new(&model, &graph, &classes, progress);
+        // Most edits leave one block or two, and a recheck doubles the cost of a block.
+        run.rechecks_first_block = false;
         let results = sibling.and_then(|sibling| sibling.find_valid_tables(&model, &representatives));
         let mut results = results.unwrap_or_else(|| vec![None; classes.len()]);
         if let Some(difference) = &difference {
