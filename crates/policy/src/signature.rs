@@ -12,6 +12,10 @@ use crate::{ListKey, PrefixList, PrefixRange, poll_cancellation};
 
 /// A list with this many ranges for each prefix is searched instead of scanned.
 const MIN_SEARCH_RATIO: usize = 64;
+/// With this many prefixes for each range, only those near a range are sorted. Finding them costs as much as some more ranges.
+const MIN_FILTER_RATIO: usize = 8;
+const MIN_FILTERED_COUNT: usize = 64;
+const BUCKET_BITS: u32 = 16;
 
 /// The prefixes are joined in segments of this length, which fit the cache and run in parallel.
 const SEGMENT_LENGTH: usize = 1 << 17;
@@ -43,7 +47,8 @@ impl Signatures {
 
     fn join_segments(lists: &[&PrefixList], prefixes: &[IpNet], segment_length: usize) -> Self {
         let mut signatures = Self::new_empty(prefixes.len());
-        let families = sort_prefixes(if lists.is_empty() { &[] } else { prefixes });
+        let prefixes = if lists.is_empty() { &[] } else { prefixes };
+        let families = sort_prefixes(prefixes, find_covered_buckets(lists, prefixes.len()).as_deref());
         let list_segments =
             |family: usize| families[family].chunks(segment_length).map(move |sorted| Segment { family, sorted });
         let segments = (0..families.len()).flat_map(list_segments).collect_vec();
@@ -90,11 +95,31 @@ impl SortedPrefix {
     }
 }
 
-/// Returns those of IPv4, then those of IPv6.
-fn sort_prefixes(prefixes: &[IpNet]) -> [Vec<SortedPrefix>; 2] {
+/// Returns the bucket of an address, which is its family and its leading bits.
+fn get_bucket((family, address): (usize, u128)) -> usize {
+    family << BUCKET_BITS | (address >> (u128::BITS - BUCKET_BITS)) as usize
+}
+
+/// Returns for each bucket whether a range of `lists` overlaps it, unless that costs more than sorting `prefix_count` prefixes.
+fn find_covered_buckets(lists: &[&PrefixList], prefix_count: usize) -> Option<Vec<bool>> {
+    let range_count: usize = lists.iter().map(|list| list.ranges().len()).sum();
+    ((range_count + MIN_FILTERED_COUNT) * MIN_FILTER_RATIO < prefix_count).then_some(())?;
+    let mut is_covered = vec![false; 2 << BUCKET_BITS];
+    for PrefixRange { prefix, .. } in lists.iter().flat_map(|list| list.ranges()) {
+        let bucket_count = 1 << BUCKET_BITS.saturating_sub(prefix.prefix_len().into());
+        is_covered[get_bucket(split_prefix(&prefix.trunc()))..][..bucket_count].fill(true);
+    }
+    Some(is_covered)
+}
+
+/// Returns those of IPv4, then those of IPv6. With `is_covered`, it omits the prefixes of the other buckets.
+fn sort_prefixes(prefixes: &[IpNet], is_covered: Option<&[bool]>) -> [Vec<SortedPrefix>; 2] {
     let mut families = [Vec::new(), Vec::new()];
     for (index, prefix) in (0..).zip(prefixes) {
         let (family, address) = split_prefix(prefix);
+        if is_covered.is_some_and(|is_covered| !is_covered[get_bucket((family, address))]) {
+            continue;
+        }
         families[family].push(SortedPrefix {
             address: [(address >> 64) as u64, address as u64],
             length: prefix.prefix_len(),
@@ -208,7 +233,7 @@ mod tests {
     fn ranges_that_span_several_segments_match_in_each() {
         let format_prefixes =
             |index| [format!("10.{index}.0.0/16"), format!("10.{index}.0.0/24"), format!("2001:{index}::/32")];
-        let prefixes = (0..40).rev().flat_map(format_prefixes).map(|text| text.parse().unwrap()).collect_vec();
+        let prefixes = (0..250).rev().flat_map(format_prefixes).map(|text| text.parse().unwrap()).collect_vec();
         let lists = [("10.0.0.0/8", 16), ("10.16.0.0/12", 24), ("10.7.0.0/16", 16), ("::/0", 32), ("2001:10::/28", 32)];
         let lists = lists.map(|(text, length)| {
             let range = PrefixRange { prefix: text.parse().unwrap(), min_length: length, max_length: length };
