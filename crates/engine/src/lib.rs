@@ -47,6 +47,7 @@ mod set_lanes;
 mod shard;
 mod simd;
 mod simulation;
+mod slot_index;
 mod sweep;
 mod table;
 mod ties;
@@ -68,6 +69,7 @@ pub use shard::{
 };
 pub use simd::{LANE_COUNT, LaneMask, iterate_lanes};
 pub use simulation::Simulation;
+pub use slot_index::{NextHop, SlotIndex};
 pub use sweep::{Failure, FailureSweeper, LaneEffect, PairBlock, PairVisitor};
 pub use table::{FIRST_ARC_SLOT, Findings, Selection, Table};
 pub use totals::{Totals, Violation, ViolationKind};

@@ -5,10 +5,11 @@
 
 use crate::packet_tables::Derivation;
 use crate::ties::{Bundles, Ties};
-use crate::{Totals, Violation, ViolationKind};
+use crate::{SlotIndex, Totals, Violation, ViolationKind};
 use itertools::{Either, Itertools};
 use metaroute_network::{ArcId, DestinationId, Network, RouterId};
-use std::{borrow::Cow, ops::Range, sync::Arc};
+use std::sync::{Arc, OnceLock};
+use std::{borrow::Cow, ops::Range};
 
 pub(crate) const PROHIBITED_SLOT: u32 = 0;
 pub(crate) const ORIGINATED_SLOT: u32 = 1;
@@ -48,6 +49,7 @@ pub(crate) struct TableFormat {
     is_hub: Vec<bool>,
     hosts_all_routers: bool,
     pub(crate) bundles: Bundles,
+    slot_index: OnceLock<SlotIndex>,
 }
 
 impl TableFormat {
@@ -68,6 +70,7 @@ impl TableFormat {
             is_hub,
             hosts_all_routers,
             bundles: Bundles::new(network, is_multipath),
+            slot_index: OnceLock::new(),
         }
     }
 
@@ -299,6 +302,11 @@ impl Table {
             }
         }
         words
+    }
+
+    /// Returns the index for the bytes of [`Self::slot_words`], which all tables of a simulation share.
+    pub fn load_slot_index(&self) -> &SlotIndex {
+        self.format.slot_index.get_or_init(|| SlotIndex::new(&self.format.network))
     }
 
     /// Returns whether [`Self::for_each_difference`] with `other` reads only the patches of the two tables.

@@ -17,6 +17,8 @@ use std::sync::OnceLock;
 
 /// Changes are counted one at a time if at most one router in this many has one.
 const SPARSE_FRACTION: usize = 32;
+/// The counters of a task cost as much as counting this many groups.
+const MIN_TASK_GROUP_COUNT: usize = 256;
 
 /// The state of one task of the thread pool.
 struct Accumulator<'a> {
@@ -108,10 +110,11 @@ pub(crate) fn count_changes(
     let groups = Groups::new(&prefixes, |prefix| {
         [NEW, OLD].map(|side| pair.simulations[side].get_class(prefix.destinations[side]?))
     });
-    let accumulators = groups.par_iter().fold(create_accumulator, |mut accumulator, group| {
-        accumulator.add_group(pair, group, &all_routers);
-        accumulator
-    });
+    let accumulators =
+        groups.par_iter().with_min_len(MIN_TASK_GROUP_COUNT).fold(create_accumulator, |mut accumulator, group| {
+            accumulator.add_group(pair, group, &all_routers);
+            accumulator
+        });
     let total = accumulators.reduce_with(Accumulator::merge).unwrap_or_else(create_accumulator);
 
     let mut output = DiffOutput::new(total.counters.finish());

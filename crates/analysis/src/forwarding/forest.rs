@@ -2,7 +2,7 @@
 
 use super::Forwarding;
 use itertools::{Itertools, izip};
-use metaroute_engine::Selection;
+use metaroute_engine::NextHop as Edge;
 use metaroute_network::{ArcId, Network, RouterId};
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -13,54 +13,10 @@ const NO_MATCH: RouterId = RouterId(u32::MAX - 1);
 /// Set in an endpoint that does not deliver the packets.
 const DROPPED_BIT: u32 = 1 << (u32::BITS - 1);
 
-/// Values of [`Edge::arc`] that are no arc.
-const PROHIBITED: ArcId = ArcId(u32::MAX);
-const ORIGINATED: ArcId = ArcId(u32::MAX - 1);
+const ORIGINATED: ArcId = Edge::ORIGINATED;
 
 /// Looking up the path of one router costs as much as decoding about this many routers of a whole table.
 const DECODED_ROUTERS_PER_LOOKUP: usize = 32;
-
-/// A selection with its sender, which is the router itself if the selection is not learned.
-#[derive(Clone, Copy, Default)]
-struct Edge {
-    arc: ArcId,
-    sender: RouterId,
-}
-
-impl Edge {
-    #[inline]
-    fn new(network: &Network, router: RouterId, selection: Selection) -> Self {
-        match selection {
-            Selection::Prohibited => Self { arc: PROHIBITED, sender: router },
-            Selection::Originated => Self { arc: ORIGINATED, sender: router },
-            Selection::Learned(arc) => Self { arc, sender: network.get_sender(arc) },
-        }
-    }
-}
-
-/// Converts the slots of a whole table to edges without a branch.
-struct SlotDecoder {
-    /// The index in `edges` of slot 0 of each router.
-    offsets: Vec<u32>,
-    edges: Vec<Edge>,
-    /// The routers whose slots exceed one byte.
-    hubs: Vec<RouterId>,
-}
-
-impl SlotDecoder {
-    fn new(network: &Network) -> Self {
-        let mut decoder = Self { offsets: Vec::new(), edges: Vec::new(), hubs: Vec::new() };
-        for router in network.list_routers() {
-            let start = decoder.edges.len();
-            let learned = network.get_incoming_arcs(router).iter().map(|&arc| Selection::Learned(arc));
-            let selections = [Selection::Prohibited, Selection::Originated].into_iter().chain(learned);
-            decoder.offsets.push(start as u32);
-            decoder.edges.extend(selections.map(|selection| Edge::new(network, router, selection)));
-            decoder.hubs.extend((decoder.edges.len() - start > 256).then_some(router));
-        }
-        decoder
-    }
-}
 
 /// What a router has besides its selected edge and one endpoint.
 #[derive(Clone, Default)]
@@ -96,7 +52,6 @@ pub(crate) struct PathForest {
     order: Vec<RouterId>,
     /// The `order` of the last whole table. That of a table with nearby origins is almost the same.
     order_hint: Vec<RouterId>,
-    decoder: Option<SlotDecoder>,
     /// By router: the first loaded router that forwards to it, and the next one that has its sender.
     first_children: Vec<RouterId>,
     next_siblings: Vec<RouterId>,
@@ -124,7 +79,6 @@ impl PathForest {
             values: vec![0; router_count],
             order: Vec::new(),
             order_hint: RouterId::list_first(router_count).collect(),
-            decoder: None,
             first_children: vec![NOT_LOADED; router_count],
             next_siblings: vec![NOT_LOADED; router_count],
             has_children: false,
@@ -346,11 +300,11 @@ impl PathForest {
     fn decode_table(&mut self, forwarding: &Forwarding) {
         let (network, view) = (forwarding.network, &forwarding.tables[0]);
         self.is_decoded = true;
-        let decoder = self.decoder.get_or_insert_with(|| SlotDecoder::new(network));
+        let decoder = view.table.load_slot_index();
         let bytes = view.table.slot_words().iter().map(|word| word.to_le_bytes()).collect_vec();
         let slots = &bytes.as_flattened()[..self.edges.len()];
         for (edge, &offset, &slot) in izip!(&mut self.edges, &decoder.offsets, slots) {
-            *edge = decoder.edges[offset as usize + usize::from(slot)];
+            *edge = decoder.next_hops[offset as usize + usize::from(slot)];
         }
         for (has_route, &slot) in self.has_route.iter_mut().zip(slots) {
             *has_route = (slot != 0) & forwarding.is_destination;
@@ -361,7 +315,7 @@ impl PathForest {
             let words = view.table.slot_words();
             unmatched.retain(|&router| {
                 let slot = words[router / 8].to_le_bytes()[router % 8];
-                self.edges[router] = decoder.edges[decoder.offsets[router] as usize + usize::from(slot)];
+                self.edges[router] = decoder.next_hops[decoder.offsets[router] as usize + usize::from(slot)];
                 slot == 0
             });
         }

@@ -2,7 +2,7 @@
 
 use super::{Forwarding, PathForest};
 use fixedbitset::FixedBitSet;
-use metaroute_engine::Selection;
+use metaroute_engine::{NextHop, Selection};
 use metaroute_network::{Network, RouterId};
 
 /// Values of a label that are no index of a head.
@@ -10,6 +10,8 @@ const UNLABELED: u32 = u32::MAX;
 const NO_ZONE: u32 = u32::MAX - 1;
 /// Testing a neighbor costs as much as labeling about this many routers in a pass over the whole table.
 const ROUTERS_PER_NEIGHBOR: usize = 16;
+/// The same for a test of its slot alone.
+const ROUTERS_PER_SLOT_TEST: usize = 2;
 const MIN_NEIGHBOR_BUDGET: usize = 8;
 
 /// A reusable buffer for one network.
@@ -72,22 +74,32 @@ impl Zones {
 
     /// Returns `None` if the zones are so large that a pass over all routers is cheaper.
     fn search_subtrees(&mut self, forwarding: &Forwarding, is_needed: impl Fn(usize) -> bool) -> Option<()> {
-        let (network, mut index) = (forwarding.network, 0);
-        let mut budget = MIN_NEIGHBOR_BUDGET.max(self.labels.len() / ROUTERS_PER_NEIGHBOR);
+        let Some(first) = forwarding.tables.first() else { return Some(()) };
+        let (slot_index, words) = (first.table.load_slot_index(), first.table.slot_words());
+        // Otherwise a router forwards to a neighbor only if its slot says so, or if it has no route in the first table.
+        let has_overrides = forwarding.tables.iter().any(|view| !view.overrides.is_empty());
+        let is_plain =
+            !has_overrides && forwarding.dead_ends.is_empty() && forwarding.list_discarding_routers().next().is_none();
+        let has_covering_table = forwarding.tables.len() > 1;
+        let divisor = if has_overrides { ROUTERS_PER_NEIGHBOR } else { ROUTERS_PER_SLOT_TEST };
+        let (mut budget, mut index) = (MIN_NEIGHBOR_BUDGET.max(self.labels.len() / divisor), 0);
         let mut charge_router =
-            |router| budget.checked_sub(network.get_incoming_arcs(router).len()).map(|rest| budget = rest);
-        self.labeled
-            .iter()
-            .enumerate()
-            .filter(|&(index, _)| is_needed(index))
-            .try_for_each(|(_, &head)| charge_router(head))?;
+            |router| budget.checked_sub(slot_index.list_neighbors(router).len()).map(|rest| budget = rest);
+        let heads = self.labeled.iter().enumerate().filter(|&(index, _)| is_needed(index));
+        heads.map(|(_, &head)| head).try_for_each(&mut charge_router)?;
+        let head_count = self.labeled.len();
         while let Some(&router) = self.labeled.get(index) {
             let label = self.labels[router.index()];
             index += 1;
-            for &arc in network.get_incoming_arcs(router).iter().take_while(|_| is_needed(label as usize)) {
-                let neighbor = network.get_sender(arc);
-                if self.labels[neighbor.index()] == UNLABELED
-                    && forwarding.find_match(neighbor).0 == Selection::Learned(arc.reverse())
+            if index <= head_count && !is_needed(label as usize) {
+                continue;
+            }
+            for (&NextHop { arc, sender: neighbor }, &expected) in slot_index.list_neighbors(router) {
+                let slot = words[neighbor.index() / 8].to_le_bytes()[neighbor.index() % 8];
+                if (slot == expected || has_overrides || has_covering_table && slot == 0)
+                    && self.labels[neighbor.index()] == UNLABELED
+                    && (is_plain && slot == expected && slot_index.hubs.binary_search(&neighbor).is_err()
+                        || forwarding.find_match(neighbor).0 == Selection::Learned(arc.reverse()))
                 {
                     self.labels[neighbor.index()] = label;
                     self.labeled.push(neighbor);
