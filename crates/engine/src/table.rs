@@ -256,7 +256,8 @@ impl Table {
 
     /// As [`Self::is_tie`], for the arc of `router` with `slot`.
     pub(crate) fn is_tied_slot(&self, router: RouterId, slot: u32) -> bool {
-        matches!(Selection::from_slot(&self.format.network, router, slot), Selection::Learned(arc) if self.is_tie(arc))
+        !self.ties.is_empty()
+            && matches!(Selection::from_slot(&self.format.network, router, slot), Selection::Learned(arc) if self.is_tie(arc))
     }
 
     /// Returns the arcs for which [`Self::is_tie`] holds.

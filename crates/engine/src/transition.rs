@@ -15,7 +15,7 @@ use std::{borrow::Cow, sync::Arc};
 
 /// The budget of each attempt to repair a class in a rollout is the number of arcs divided by this. The classes that
 /// exceed it are packed into full blocks for the next attempt, and finally start from empty tables.
-const BUDGET_DIVISORS: [u64; 2] = [64, 8];
+const BUDGET_DIVISORS: [u64; 2] = [192, 8];
 const MIN_BUDGET: u64 = 256;
 
 impl Simulation {

@@ -4,9 +4,9 @@
 //! from the old model's. Each is audited, and the protocol runs only from the faults. An offer that changes nothing goes no further.
 
 use super::kernel::{Kernel, Variant, dispatch_kernel};
-use super::{Block, State};
+use super::{Block, SlotLanes, State};
 use crate::Model;
-use crate::adjacency::Reach;
+use crate::adjacency::{Adjacency, Reach};
 use crate::difference::{Difference, Spread};
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
@@ -28,8 +28,9 @@ impl Block {
         if !edited.is_empty() {
             edited.into_iter().for_each(|(node, lanes)| state.changes.insert(node, lanes));
             dispatch_kernel!(self, model, graph, |kernel| {
+                let mut slots = Vec::new();
                 for node in kernel.mark_outdated_routes(state, difference) {
-                    kernel.audit_outdated_node(state, difference, node);
+                    kernel.audit_outdated_node(state, difference, node, &mut slots);
                 }
             });
         }
@@ -73,34 +74,77 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         nodes
     }
 
-    /// Checks all candidates of the outdated routes of `node`, and the offers that may have changed with them.
+    /// Checks all candidates of the outdated routes of `node`, and the offers that may have changed with them. It restores a
+    /// neighbor only in the lanes in which an offer between the two can matter.
     #[inline(always)]
-    fn audit_outdated_node(self, state: &mut State, difference: &Difference, node: NodeIndex) {
-        let State { overlay: Some(overlay), routes, scratch, worklist, withdrawals, .. } = state else { return };
-        let (lanes, outgoing) = (overlay.statuses[node as usize].outdated & overlay.active_lanes, &self.graph.outgoing);
+    fn audit_outdated_node(
+        self,
+        state: &mut State,
+        difference: &Difference,
+        node: NodeIndex,
+        slots: &mut Vec<SlotLanes>,
+    ) {
+        let State { overlay: Some(overlay), scratch, worklist, withdrawals, .. } = state else { return };
+        let Graph { incoming, outgoing, .. } = self.graph;
+        let lanes = overlay.statuses[node as usize].outdated & overlay.active_lanes;
         if lanes == 0 {
             return;
         }
-        overlay.extension_count += outgoing.get_range(node).len();
-        self.load_neighbors(overlay, (routes, scratch), node, lanes);
-        let routed = lanes & self.find_routed_lanes(self.get_row(routes, node));
+        overlay.extension_count += incoming.get_range(node).len();
+        self.restore_routes(overlay, scratch, node, lanes);
+        let routed = lanes & self.find_routed_lanes(self.get_old_row(overlay, node));
         withdrawals.insert(node, lanes & !routed);
         let mut request_reselection = |node, lanes| {
             if lanes != 0 {
                 worklist.schedule_node(node).reselections |= lanes;
             }
         };
-        let [better, unmatched] = self.check_candidates(routes, scratch, node, routed);
-        request_reselection(node, better | unmatched);
+        if let Some(offer) = self.offer_originations(node, routed) {
+            request_reselection(node, self.find_better_lanes(self.get_old_row(overlay, node), &offer));
+        }
+        for index in incoming.get_range(node) {
+            let edge = &incoming.edges[index];
+            let lanes = routed & !self.find_slot_lanes(self.get_old_row(overlay, node), edge.get_slot(self.slot_mask));
+            let mut offered = lanes & overlay.statuses[edge.node as usize].restored;
+            if offered != lanes {
+                overlay.table.list_slots(self.graph.routers[edge.node as usize], lanes & !offered, slots);
+                offered |= difference.load_offering_slots(incoming.arcs[index]).select_lanes(slots.drain(..));
+                self.restore_routes(overlay, scratch, edge.node, offered);
+            }
+            let rows = [self.get_old_row(overlay, edge.node), self.get_old_row(overlay, node)];
+            request_reselection(node, self.check_restored_edge((incoming, index), rows, offered, scratch));
+        }
+        let keys = &self.get_old_row(overlay, node)[self.last_key_index()];
+        self.simd.for_each_value(keys, self.slot_mask, routed, |slot, lanes| slots.push((slot as u32, lanes)));
         for index in outgoing.get_range(node) {
-            let edge = &outgoing.edges[index];
+            let (edge, arc) = (&outgoing.edges[index], outgoing.arcs[index]);
             let lanes = routed & !overlay.statuses[edge.node as usize].outdated;
-            if lanes != 0 && difference.load_spread(outgoing.arcs[index]) != Spread::Nothing {
-                let row = self.get_row(routes, edge.node);
-                let offer = self.extend(outgoing, index, self.get_row(routes, node), lanes, scratch);
-                request_reselection(edge.node, self.check_offer(row, &offer, 0, &mut Word([0; LANE_COUNT]))[0]);
+            if lanes != 0 && difference.load_spread(arc) != Spread::Nothing {
+                let offered = lanes & difference.load_offering_slots(arc).select_lanes(slots.iter().copied());
+                self.restore_routes(overlay, scratch, edge.node, offered);
+                let rows = [self.get_old_row(overlay, node), self.get_old_row(overlay, edge.node)];
+                request_reselection(edge.node, self.check_restored_edge((outgoing, index), rows, offered, scratch));
             }
         }
+        slots.clear();
+    }
+
+    /// Returns those of `lanes` in which an edge extends `source` to a better route than `row` has.
+    #[inline(never)]
+    fn check_restored_edge(
+        self,
+        (adjacency, index): (&Adjacency, usize),
+        [source, row]: [&[Word]; 2],
+        lanes: LaneMask,
+        scratch: &mut [Word],
+    ) -> LaneMask {
+        self.simd.vectorize(
+            #[inline(always)]
+            || match lanes & self.compare_ranks(source, row) & self.find_routed_lanes(source) {
+                0 => 0,
+                lanes => self.find_better_lanes(row, &self.extend(adjacency, index, source, lanes, scratch)),
+            },
+        )
     }
 
     /// As `advertise`, but a neighbor that already has the offer does not act.

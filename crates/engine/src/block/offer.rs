@@ -68,11 +68,17 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         }
     }
 
+    /// Returns the lanes in which `offer` ranks before `row`.
+    #[inline(always)]
+    pub(super) fn find_better_lanes(self, row: &[Word], offer: &Offer) -> LaneMask {
+        self.pack_masks(&self.compare_keys(row, offer, true))
+    }
+
     /// Returns the lanes in which `offer` ranks before `row`, and those in which `row` holds exactly `offer`. It adds
     /// `hash` to the latter lanes of `hash_sums`.
     #[inline(always)]
     pub(super) fn check_offer(self, row: &[Word], offer: &Offer, hash: u64, hash_sums: &mut Word) -> [LaneMask; 2] {
-        let (simd, better) = (self.simd, self.pack_masks(&self.compare_keys(row, offer, true)));
+        let (simd, better) = (self.simd, self.find_better_lanes(row, offer));
         let mut is_equal: Masks<S> = [simd.unpack_mask(LaneMask::MAX); LANE_COUNT];
         let (keys, payload) = row[..self.word_count()].split_at(self.key_word_count());
         for (index, word) in keys.iter().enumerate() {

@@ -66,7 +66,7 @@ pub(super) struct Overlay {
 pub(super) struct NodeStatus {
     /// The row in `old_routes`.
     row: u32,
-    restored: LaneMask,
+    pub(super) restored: LaneMask,
     pub(super) resident: LaneMask,
     pub(super) expanded: LaneMask,
     /// See [`super::in_place`].
@@ -192,28 +192,16 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
         lanes & overlay.active_lanes
     }
 
-    #[inline(always)]
-    pub(super) fn expand_node(
-        self,
-        overlay: &mut Overlay,
-        buffers: (&mut [Word], &mut [Word]),
-        node: NodeIndex,
-        lanes: LaneMask,
-    ) {
-        overlay.statuses[node as usize].expanded |= lanes;
-        overlay.extension_count += 2 * self.graph.outgoing.get_range(node).len();
-        self.load_neighbors(overlay, buffers, node, lanes);
-    }
-
-    /// Makes `lanes` of `node` and of all its neighbors resident.
     #[inline(never)]
-    pub(super) fn load_neighbors(
+    pub(super) fn expand_node(
         self,
         overlay: &mut Overlay,
         (routes, scratch): (&mut [Word], &mut [Word]),
         node: NodeIndex,
         lanes: LaneMask,
     ) {
+        overlay.statuses[node as usize].expanded |= lanes;
+        overlay.extension_count += 2 * self.graph.outgoing.get_range(node).len();
         self.simd.vectorize(
             #[inline(always)]
             || {

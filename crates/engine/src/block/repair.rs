@@ -189,7 +189,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
 
     /// Returns those of `lanes` in which a candidate is better than the route of `node`, and those in which none equals it.
     #[inline(always)]
-    pub(super) fn check_candidates(
+    fn check_candidates(
         self,
         routes: &[Word],
         scratch: &mut [Word],

@@ -1,7 +1,7 @@
 //! Finds the [ties](crate::ties) of the routes of a block that has converged.
 
 use super::kernel::{Kernel, Variant, dispatch_kernel};
-use super::{Block, Candidate};
+use super::{Block, Candidate, State};
 use crate::Model;
 use crate::graph::{Graph, NodeIndex};
 use crate::simd::{LaneMask, Simd, Word};
@@ -53,7 +53,18 @@ impl Block {
             let arc = network.get_incoming_arcs(graph.get_router(node))[(slot - FIRST_ARC_SLOT) as usize];
             arcs.extend(bundles.find_bit(arc).map(|bit| (bit, lanes & overlay.active_lanes)));
         }
-        // The audit has made both ends of each of these arcs resident.
+        // Otherwise the audit has made both ends of each of these arcs resident.
+        if self.state.is_in_place {
+            let State { overlay: Some(overlay), routes, scratch, .. } = &mut self.state else { return Vec::new() };
+            dispatch_kernel!(self, model, graph, |kernel| {
+                for &(bit, lanes) in &arcs {
+                    let arc = bundles.get_arc(bit);
+                    for router in [network.get_receiver(arc), network.get_sender(arc)] {
+                        kernel.make_resident(overlay, (routes, scratch), graph.get_node(router), lanes);
+                    }
+                }
+            });
+        }
         self.find_ties((model, graph), arcs)
     }
 

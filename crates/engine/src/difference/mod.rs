@@ -26,6 +26,7 @@ use metaroute_policy::{Signatures, poll_cancellation};
 use offers::OfferingSlots;
 use smallvec::SmallVec;
 pub(crate) use spread::Spread;
+use spread::SpreadTable;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// An index into [`ArcDifference::guards`].
@@ -168,13 +169,24 @@ impl<'a> Difference<'a> {
         self.open_guards.get_guards(class.index())
     }
 
+    /// Whether the edited routes can be repaired in place, which needs the next two methods.
     pub(crate) fn has_spreads(&self) -> bool {
         self.arcs.spreads.is_some()
     }
 
     #[inline]
     pub(crate) fn load_spread(&self, arc: ArcId) -> Spread {
-        self.arcs.spreads.as_ref().map_or(Spread::OtherRegisters, |spreads| spreads.load_spread(self.models, arc))
+        self.get_spreads().load_spread(self.models, arc)
+    }
+
+    #[inline]
+    pub(crate) fn load_offering_slots(&self, arc: ArcId) -> OfferingSlots {
+        self.get_spreads().load_offering_slots(self.models[1], arc)
+    }
+
+    #[inline]
+    fn get_spreads(&self) -> &SpreadTable {
+        self.arcs.spreads.as_ref().expect("only a difference with spreads is repaired in place")
     }
 
     pub(crate) fn get_guard(&self, change: &ArcChange) -> &Test {

@@ -2,14 +2,15 @@
 //!
 //! Most edits change what a customer may advertise, and a customer has learned most of its routes from a provider.
 
+use crate::block::SlotLanes;
 use crate::compile::Instruction;
 use crate::table::{FIRST_ARC_SLOT, ORIGINATED_SLOT};
-use crate::{Model, Table};
+use crate::{LaneMask, Model, Table};
 use metaroute_network::{ArcId, RouterId};
 
 /// The selections of the sender of an arc with which its offer can be selected, or be a tie.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct OfferingSlots {
+pub(crate) struct OfferingSlots {
     sender: RouterId,
     /// One bit for each slot. The highest also stands for all later ones.
     slots: u64,
@@ -42,6 +43,17 @@ impl OfferingSlots {
 
     #[inline]
     pub(super) fn can_offer(self, table: &Table) -> bool {
-        self.slots >> table.get_slot(self.sender.index()).min(u64::BITS - 1) & 1 == 1
+        self.contains(table.get_slot(self.sender.index()))
+    }
+
+    /// Returns the lanes of those `selections` of the sender with which it can offer.
+    #[inline]
+    pub(crate) fn select_lanes(self, selections: impl Iterator<Item = SlotLanes>) -> LaneMask {
+        selections.fold(0, |offering, (slot, lanes)| offering | if self.contains(slot) { lanes } else { 0 })
+    }
+
+    #[inline]
+    fn contains(self, slot: u32) -> bool {
+        self.slots >> slot.min(u64::BITS - 1) & 1 == 1
     }
 }

@@ -3,11 +3,14 @@
 //! A BGP session overwrites the local preference, the MED and the IGP distance, so an edit of those changes no weight beyond
 //! it. The statements of an arc show that without the old weights. See `journal/repair-in-place.md`.
 
+use super::offers::OfferingSlots;
 use crate::Model;
 use foldhash::HashMap;
 use metaroute_network::ArcId;
 use metaroute_policy::ir::{Fingerprint, OriginAs, Predicate, Statement};
 use std::sync::{Mutex, OnceLock, PoisonError};
+
+const CHUNK_LENGTH: usize = 32;
 
 /// What can differ after an arc between two routes that differ only in the changed registers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,10 +56,17 @@ enum Kind {
     Operands,
 }
 
-/// The [`Spread`] of each arc of two models with the same topology, computed on first use.
+#[derive(Default)]
+struct ArcEntry {
+    spread: OnceLock<Spread>,
+    offers: OnceLock<OfferingSlots>,
+}
+
+/// The [`Spread`] and the [`OfferingSlots`] of each arc of two models with the same topology, computed on first use.
 pub(crate) struct SpreadTable {
     finder: Mutex<EffectFinder>,
-    spreads: Vec<OnceLock<Spread>>,
+    /// By chunk of arcs, so that a small edit allocates little.
+    chunks: Vec<OnceLock<Box<[ArcEntry; CHUNK_LENGTH]>>>,
 }
 
 impl SpreadTable {
@@ -66,13 +76,24 @@ impl SpreadTable {
         let written = changed.filter(|(_, statement)| finder.evaluate_statement(statement).writes);
         let registers = written.fold(0, |registers, (register, _)| registers | 1 << register);
         let finder = EffectFinder { registers, effects: HashMap::default() }.into();
-        Self { finder, spreads: vec![OnceLock::new(); arc_count] }
+        Self { finder, chunks: std::iter::repeat_with(OnceLock::new).take(arc_count.div_ceil(CHUNK_LENGTH)).collect() }
+    }
+
+    #[inline]
+    fn load_entry(&self, arc: ArcId) -> &ArcEntry {
+        &self.chunks[arc.index() / CHUNK_LENGTH].get_or_init(Box::default)[arc.index() % CHUNK_LENGTH]
+    }
+
+    /// `model` must be the new one.
+    #[inline]
+    pub(super) fn load_offering_slots(&self, model: &Model, arc: ArcId) -> OfferingSlots {
+        *self.load_entry(arc).offers.get_or_init(|| OfferingSlots::new(model, arc))
     }
 
     /// Returns the wider spread of `arc` in the two `models`.
     #[inline]
     pub(super) fn load_spread(&self, models: [&Model; 2], arc: ArcId) -> Spread {
-        *self.spreads[arc.index()].get_or_init(|| {
+        *self.load_entry(arc).spread.get_or_init(|| {
             let mut finder = self.finder.lock().unwrap_or_else(PoisonError::into_inner);
             let parts = models.iter().flat_map(|model| model.functions.parts.iter().enumerate());
             parts.fold(Spread::Nothing, |spread, (index, part)| {
