@@ -21,6 +21,10 @@ impl OfferingSlots {
     pub(super) fn new(model: &Model, arc: ArcId) -> Self {
         let (network, extensions) = (model.network(), &model.extensions);
         let sender = network.get_sender(arc);
+        // The offers of an overlay also depend on the routes of other routers.
+        if model.bindings().overlay().is_some() {
+            return Self { sender, slots: u64::MAX };
+        }
         let instructions = extensions.code.get_extension(model.get_extension(arc)).0;
         let filters = &instructions[..instructions.iter().take_while(|instruction| instruction.is_filter()).count()];
         let can_offer = |incoming: ArcId| {

@@ -26,7 +26,7 @@ impl Difference<'_> {
             let changes = Vec::from_iter(arcs.into_iter().filter(|&arc| is_usable(model, arc)).map(|arc| {
                 let receiver = network.get_receiver(arc);
                 let index = network.get_incoming_arcs(receiver).iter().take_while(|&&other| other != arc).count();
-                ArcChange::new(receiver, FIRST_ARC_SLOT + index as u32)
+                ArcChange::new(model, arc, FIRST_ARC_SLOT + index as u32)
             }));
             if !changes.is_empty() {
                 let slot = self.lists.add_slot(changes);
