@@ -24,8 +24,10 @@ const MAX_RECHECK_ROUTER_COUNT: usize = 256;
 const MIN_RECHECK_SAMPLE_COUNT: usize = 32;
 /// Repairs stop when they have cost more than they saved by the run of one block, and of one more in this many.
 const MAX_LOSS_FRACTION: usize = 32;
-/// A block from empty tables takes as long for this many arcs as a repair does for one extension.
-const ARCS_PER_REPAIR_EXTENSION: usize = 3;
+/// A block from empty tables takes as long for this many words on arcs as a repair does for one extension. Routes of fewer or
+/// more words cost about as much as those of the nearest of `COSTED_WORD_COUNTS`.
+const WORDS_PER_REPAIR_EXTENSION: usize = 12;
+const COSTED_WORD_COUNTS: [usize; 2] = [2, 4];
 /// On a network with fewer arcs, neither way takes long.
 const MIN_FRESH_COST: usize = 4096;
 /// The budget of the repair of an exception is the number of arcs divided by this.
@@ -189,7 +191,9 @@ impl<'a> ParallelRun<'a> {
         difference: &Difference,
         budget: Option<u64>,
     ) -> Vec<Option<ClassResult>> {
-        let fresh_cost = (self.model.network().arc_count() / ARCS_PER_REPAIR_EXTENSION).max(MIN_FRESH_COST);
+        let word_count = self.model.layout.word_count.clamp(COSTED_WORD_COUNTS[0], COSTED_WORD_COUNTS[1]);
+        let fresh_cost =
+            (self.model.network().arc_count() * word_count / WORDS_PER_REPAIR_EXTENSION).max(MIN_FRESH_COST);
         let balance = AtomicIsize::new((fresh_cost * (1 + class_ids.len() / LANE_COUNT / MAX_LOSS_FRACTION)) as isize);
         self.map_blocks(class_ids, |block, _, class_ids| {
             if budget.is_some() && balance.load(Ordering::Relaxed) < 0 {

@@ -13,6 +13,8 @@ use crate::simd::{LANE_COUNT, LaneMask, Simd, Word};
 
 /// A router's turn in the protocol, with its audit, costs as much as this many audits of an outdated route.
 const AUDITS_PER_TURN: usize = 3;
+/// An extension costs as much as following this many edges by their slots.
+const MARKS_PER_EXTENSION: usize = 4;
 
 impl Block {
     /// Audits the routes in `edited`, which cross an edited arc of `difference`, and those that are outdated because of them. The
@@ -56,6 +58,7 @@ impl<S: Simd, V: Variant> Kernel<'_, S, V> {
             }
             nodes.extend((old_lanes == 0).then_some(node));
             overlay.mark_outdated(node, lanes);
+            overlay.extension_count += outgoing.get_range(node).len() / MARKS_PER_EXTENSION;
             for index in outgoing.get_range(node) {
                 let edge = &outgoing.edges[index];
                 let (queue, lanes) = match difference.load_spread(outgoing.arcs[index]) {
