@@ -33,6 +33,8 @@ as it was then; [the manual](../README.md#documentation) describes it now. [bugs
 - [Classes that need no run of their own](exception-classes.md)
 - [Repair from the difference between two models](repair.md)
 - [Ties of parallel links are part of a table](ties-in-tables.md)
+- [Repair in place](repair-in-place.md)
+- [What a burst costs the workers of one machine](worker-cost.md)
 - [Memory](memory.md)
 - [Testing the engine against an oracle](engine-oracle-tests.md)
 - [The plain protocol, and the proof of an oscillation](plain-protocol.md)

@@ -64,6 +64,12 @@ No command uses them now. That costs 4% to 20% on the second machine, saves 40% 
 from 164 to 68 MiB. Fat link-time optimization with one codegen unit, timed in the same runs, changed nothing beyond the noise
 and raised the build from 60 to 277 s.
 
+## Huge pages for blocks
+
+A block of the whole target has 5,000 small pages, more than the TLB has entries, and 13% of the kernel's samples waited at a prefetch. With huge pages for the whole heap, in two pairs
+of simultaneous runs, a share of a wide edit took 4.2 and 4.3 s instead of 4.8 and 5.0. The routes of a block now request them. They are written in full and reused, so neither
+cost above applies. Where the kernel's default is `always`, the process still disables huge pages altogether.
+
 ## What is left
 
 1,000 workers still need 75 GiB. They already ran without huge pages, and nearly every router of theirs is on a border, so

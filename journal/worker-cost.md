@@ -1,0 +1,58 @@
+# What a burst costs the workers of one machine
+
+## Problem
+
+With the whole target on 16 workers and 32 cores, a burst of 20 verdicts took 190 to 220 core-seconds, and a worker up to 3.4 GiB. One share on one thread needs 3.9 s for
+the same edits, so **the limit of that code** was 62 core-seconds.
+
+The guess was duplicated work by the three holders of a share. Repetitions were 5 core-seconds. `perf` showed that half of the jobs' time was page faults.
+
+## Causes
+
+| cause | change |
+|---|---|
+| `cluster up` gave each worker 16 threads for each job. Each thread allocated and cleared a block of 20 MiB, also for a repair of ten routers. | Jobs get the share of the cores that routing has: 4 threads. |
+| The warning about ties allocated two more blocks in each verdict, and the spare buffers were cleared before each use. | Whole blocks are reused as they are. |
+| Each comparison visited every destination three times. | It shares the base's packet classes if the route classes are the same. |
+| The first block of each run had the audit without prefilters. Most edits restart only one. | A hash of the classes selects the block, still one in 32. |
+| Each task of a comparison built an index of all links, and the search for a zone decoded each neighbor's match. | One index for a simulation, and a test of the slot. |
+| A refreshed prefix list sorted all prefixes of the share. | Only those in a /16 of a changed entry. |
+| Edits withdrew whole subtrees. | [Repair in place](repair-in-place.md). |
+
+The first three and the first version of the last, in single runs on a machine with 100 to 150 runnable threads:
+
+| core-seconds of the job threads | before | after |
+|---|--:|--:|
+| 10 single verdicts | 78 | 36 |
+| a burst | 129 | 77 |
+| a burst on an old base | 132 | 58 |
+| the workers' system time in the first burst | 55 | 17 |
+| the largest worker's peak, GiB | 3.0 | 1.9; 2.2 beside a dead worker |
+
+The thread count was not measured alone. These were, in CPU milliseconds for one share on one thread:
+
+| change | edit | before | after |
+|---|---|--:|--:|
+| shared packet classes | comparing an edit that changes nothing | 7 to 12 | 1 |
+| that and reused blocks | comparing a MED that changes no route | 40 | 11 |
+| the shared index and the slot test | comparing two prepends; a drain; a region's edit | 155 and 150; 170; 211 | 46 and 62; 134; 163 |
+| the sampled block | converging three edits that restart one or two blocks | 78, 114, 351 | 55, 68, 283 |
+| the shorter sort | converging three refreshed lists | 5.2, 3.2, 3.8 | 3.1, 4.2, 2.3 |
+
+The last is within the noise of these runs, and was 2.4% of a burst's profile.
+
+## Tried without gain
+
+Returning freed memory after 10 s instead of 1 (`MIMALLOC_PURGE_DELAY`). In three alternating runs on a quiet machine, the slowest of a burst took 4.8 to 5.3 s against 4.7 to 6.5, with the
+same medians, and the same system time and peaks.
+
+Fewer or compact copies of the bases were not built. A share's tables are 65 MB, so the two other copies are 7% of a worker's peak.
+
+## What remains
+
+- **The wide edit.** It was 3.3 to 4.1 s of a burst of 4.8 s on the quiet machine. Dense blocks ran there at half the speed that they have on a few cores, while small edits ran as
+  fast. That points to the memory system: see the bytes of a block in [stepped edges](stepped-edges.md#left).
+- **Background work after a first rollout** is 3.4 runs from empty tables: two copies, the recheck of the own share, and an eighth of all three.
+- **A dense comparison** is scalar. On a provider's full table, an edit that moves a tenth of all routes takes 3.4 s to converge and 8.4 s to compare, of which 2 s are covering classes of other
+  shares. No function has over an eighth. With `multipath`, a wide edit costs 1.7 times the plain one, and a quarter of its comparison finds the routers that branch into several zones.
+- **Fixed costs** are about 15% of a small verdict: the copies of the lowered code and of the edges, decoding, the counters of the diff and the warning about ties.
