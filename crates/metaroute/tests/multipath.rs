@@ -179,3 +179,35 @@ fn the_load_of_a_new_parallel_link_has_that_link_as_its_cause() {
     let report = run_json(0, &[&"simulate", &policy, &"--network", &after.path(), &"--base-network", &before.path()]);
     assert_eq!(report["diff"]["traffic"]["links"][0]["demands"][0]["cause"], "the link is new");
 }
+
+#[test]
+fn counterexample_of_a_tie_over_one_link_loops_packets() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let policy = "attribute link.delay_us: 0..500_000
+        let delay = distance(max = 16_000_000) { originate 0  extend add link.delay_us }
+        policy loops = lex(multipath(delay, max = 16), distance(max = 255) { originate 0  extend add 1 })";
+    let (policy, network) = (write_file(&directory, "policy.mr", policy), directory.path().join("loop"));
+    let report = run_json(1, &[&"check", &policy, &"--counterexample", &network]);
+    let routers = [0, 1].map(|index| report["counterexample"]["routers"][index].as_str().unwrap());
+    let (prefixes, routes) =
+        (write_file(&directory, "prefixes.txt", "192.0.2.0/24"), directory.path().join("routes.csv"));
+    run_json(
+        0,
+        &[
+            &"simulate",
+            &policy,
+            &"--network",
+            &network,
+            &"--allow-unsafe",
+            &"--prefixes",
+            &prefixes,
+            &"--routes-out",
+            &routes,
+        ],
+    );
+    let rows = metaroute_analysis::parse_routes_csv(&std::fs::read(&routes).unwrap()).unwrap();
+    for [router, other] in [routers, [routers[1], routers[0]]] {
+        let row = rows.iter().find(|row| row.router == router).unwrap();
+        assert!(row.other_next_hops.split(' ').chain([&*row.next_hop]).any(|name| name == other), "{row:?}");
+    }
+}

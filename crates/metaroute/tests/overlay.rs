@@ -233,6 +233,13 @@ fn prefix_is_withdrawn_only_on_a_session_with_an_external_router() {
 }
 
 #[test]
+fn origin_behind_an_external_router_has_a_warning() {
+    let network = write_network("hub,64500\nlarch,1\nseed,2", "hub,larch,1\nlarch,seed,1", "198.51.100.0/24,seed,2,");
+    let report = run_json(0, &[&"simulate", &write_policy(&network, MINIMAL), &"--network", &network.path()]);
+    assert_contains(&report["warnings"].to_string(), "no internal router hears 198.51.100.0/24 from seed");
+}
+
+#[test]
 fn med_eliminates_only_a_route_of_the_same_as() {
     let network = write_star();
     let policy = write_policy(&network, MINIMAL);

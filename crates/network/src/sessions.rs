@@ -82,13 +82,32 @@ impl Network {
         }
     }
 
-    /// Yields a warning for each session that its `max_prefixes` closes.
+    /// Yields a warning for each session that its `max_prefixes` closes, and one for the rows that no session carries.
     pub fn list_session_warnings(&self, bindings: &Bindings) -> impl Iterator<Item = String> {
-        bindings.closed_sessions.iter().map(|&ClosedSession { arc, limit, accepted_count }| {
+        let closed = bindings.closed_sessions.iter().map(|&ClosedSession { arc, limit, accepted_count }| {
             let [router, neighbor] = [self.get_receiver(arc), self.get_sender(arc)].map(|id| self.get_router_name(id));
             format!(
                 "{router} closes its session with {neighbor}: it accepts {accepted_count} prefixes, and {LIMIT_COLUMN} is {limit}"
             )
+        });
+        closed.chain(self.find_unheard_origination(bindings).map(|(router, prefix)| {
+            format!("no internal router hears {prefix} from {router}: it has no link to one, and external routers pass nothing on")
+        }))
+    }
+
+    /// Returns an external router of an overlay that has no internal neighbor, and a prefix that it announces.
+    fn find_unheard_origination(&self, bindings: &Bindings) -> Option<(&str, ipnet::IpNet)> {
+        let bound = bindings.overlay()?;
+        let is_unheard = |&router: &RouterId| {
+            bound.is_external(router)
+                && self.get_incoming_arcs(router).iter().all(|&arc| bound.is_external(self.get_sender(arc)))
+        };
+        let routers =
+            Some(Vec::from_iter(self.list_routers().filter(is_unheard))).filter(|routers| !routers.is_empty())?;
+        self.list_destinations().find_map(|id| {
+            let origination =
+                self.get_originations(id).iter().find(|own| routers.binary_search(&own.router).is_ok())?;
+            Some((self.get_router_name(origination.router), self.get_prefix(id)))
         })
     }
 }

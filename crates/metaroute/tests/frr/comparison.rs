@@ -229,18 +229,18 @@ impl Expectation {
         let Some(route) = self.oracle.get_route(router, destination) else { return Vec::new() };
         let (model, overlay) = (self.simulation.model(), self.simulation.model().bindings().overlay().unwrap());
         let (exit, mut weights) = (self.get_exit(&route.weight), vec![route.weight.clone()]);
-        let Some(within) = overlay.overlay.within.filter(|_| exit != router && !overlay.is_external(router)) else {
+        if !overlay.overlay.has_add_path || exit == router || overlay.is_external(router) {
             return weights;
-        };
-        let (network, selected) = (model.network(), &self.oracle.get_route(exit, destination).unwrap().weight);
+        }
+        let (network, attribute_count) = (model.network(), overlay.overlay.session_count());
         for &arc in network.get_incoming_arcs(exit).iter().filter(|&&arc| overlay.is_external(network.get_sender(arc)))
         {
             let announced = self.oracle.get_route(network.get_sender(arc), destination);
             let received = announced.and_then(|route| self.extend_weight(&route.weight, arc, destination));
-            if let Some(received) = received.filter(|weight| model.policy().program.compare(weight, selected).is_eq()) {
+            if let Some(received) = received {
                 let mut weight = route.weight.clone();
-                weight.0[within.path] = received.0[within.path].clone();
-                weights.push(weight);
+                weight.0[..attribute_count].clone_from_slice(&received.0[..attribute_count]);
+                weights.extend(model.policy().program.compare(&weight, &route.weight).is_eq().then_some(weight));
             }
         }
         weights

@@ -54,6 +54,8 @@ pub enum Finding {
     Oscillation { seed: u64, dispute_wheel: DisputeWheel },
     /// The routes converge differently under the two `seeds`.
     TwoStableStates { seeds: [u64; 2] },
+    /// The routes converge, but with `multipath` each of the two `routers` sends packets to the other.
+    ForwardingLoop { routers: [String; 2] },
     /// The stable route of `neighbor` does not rank worse when `router` extends it.
     OffendingExtension { router: String, neighbor: String, before: String, after: String },
     /// A link with the attribute values of the witness, but no route whose extension offends.
@@ -84,7 +86,7 @@ pub fn find_counterexample(policy: &Policy, witness: &WitnessValues) -> Result<C
         let trials = (0..TRIAL_COUNT).into_par_iter().filter(|_| start_time.elapsed() < SEARCH_TIMEOUT);
         let examples: Vec<_> = trials.filter_map(run_trial).collect();
         match examples.into_iter().min_by_key(|example| example.finding.get_priority()) {
-            Some(example) if example.finding.is_unstable() => return Ok(example),
+            Some(example) if example.finding.is_conclusive() => return Ok(example),
             example => fallback = fallback.or(example),
         }
     }
@@ -109,12 +111,28 @@ fn run_schedules(rules: Rules) -> Option<Finding> {
                 dispute_wheel: DisputeWheel::from_oscillation(&mut protocol, period),
             });
         } else if seed == 0 {
-            (first_selections, finding) = (protocol.list_selections(), find_offending_extension(&protocol));
+            first_selections = protocol.list_selections();
+            finding = find_forwarding_loop(&protocol).or_else(|| find_offending_extension(&protocol));
         } else if protocol.list_selections() != first_selections {
             finding = Some(Finding::TwoStableStates { seeds: [0, seed] });
         }
     }
     finding
+}
+
+fn find_forwarding_loop(protocol: &Protocol) -> Option<Finding> {
+    let rules @ Rules { program, network, .. } = Some(&protocol.rules).filter(|rules| rules.upgrade.is_none())?;
+    program.multipath.filter(|multipath| multipath.max_link_count > 1)?;
+    let is_branch = |arc| {
+        let [own, offered] =
+            [network.get_receiver(arc), network.get_sender(arc)].map(|id| &protocol.routes[id.index()]);
+        let routes = own.as_ref().filter(|own| own.source.is_some()).zip(rules.extend_route(arc, offered));
+        routes.is_some_and(|(own, offer)| program.is_forwarding_tie(&own.weight, &offer.weight))
+    };
+    let arcs = network.list_links().map(|link| link.arcs()).find(|arcs| arcs.iter().copied().all(is_branch))?;
+    Some(Finding::ForwardingLoop {
+        routers: arcs.map(|arc| network.get_router_name(network.get_receiver(arc)).to_owned()),
+    })
 }
 
 fn find_offending_extension(protocol: &Protocol) -> Option<Finding> {
@@ -137,12 +155,17 @@ impl Finding {
         matches!(self, Self::Oscillation { .. } | Self::TwoStableStates { .. })
     }
 
+    fn is_conclusive(&self) -> bool {
+        self.is_unstable() || matches!(self, Self::ForwardingLoop { .. })
+    }
+
     /// Lower for more convincing evidence.
     fn get_priority(&self) -> (u8, u64, usize) {
         match self {
             Self::Oscillation { seed, dispute_wheel } => (0, *seed, dispute_wheel.rim.len()),
             Self::TwoStableStates { .. } => (1, 0, 0),
-            Self::OffendingExtension { .. } | Self::WitnessLink { .. } => (2, 0, 0),
+            Self::ForwardingLoop { .. } => (2, 0, 0),
+            Self::OffendingExtension { .. } | Self::WitnessLink { .. } => (3, 0, 0),
         }
     }
 }
@@ -156,6 +179,11 @@ impl fmt::Display for Finding {
             Self::TwoStableStates { seeds: [first, second] } => write!(
                 formatter,
                 "The network has two stable states: compare `simulate --allow-unsafe --seed {first}` with `--seed {second}`."
+            ),
+            Self::ForwardingLoop { routers: [first, second] } => write!(
+                formatter,
+                "The routes settle, but {first} and {second} each tie through the other, and send it packets: see their \
+                 next hops under `simulate --allow-unsafe --routes-out`."
             ),
             Self::OffendingExtension { router, neighbor, before, after } => write!(
                 formatter,

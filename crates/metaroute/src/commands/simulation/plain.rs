@@ -108,9 +108,10 @@ pub(super) fn run_phases(
         .judge_routes(&routes)?;
     phases.iter_mut().zip(report.phases).for_each(|(phase, judged)| phase.traffic = judged.traffic);
     report.warnings.extend(options.timeout.filter(|_| has_timed_out).map(describe_timeout));
-    // Only converted routes show discards and the IGP's next hops.
+    // Only converted routes show discards, branches and the IGP's next hops.
+    let model = simulation.model();
     let needs_tables =
-        simulation.model().may_discard() || simulation.model().bindings().find_session_overlay().is_some();
+        model.may_discard() || model.multipath().is_some() || model.bindings().find_session_overlay().is_some();
     let tables = (needs_tables && simulation.is_converged()).then(|| convert_routes(&simulation)).transpose()?;
     Ok(Outcome {
         report: DryRunReport { phases, refused_rollouts: scenario.refused_rollouts, ..report },
