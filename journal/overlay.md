@@ -37,8 +37,17 @@ existing difference would see it. That costs a key word on every route and can c
 trees of each origin's exits, and repairs the sessions of the routers whose distance changed. If that is more than one router in 16, it
 marks the originations as changed, which withdraws and floods the classes that can use them. The first version always did that.
 
-The threshold is not tuned. On the [carrier of 6,000 routers](../docs/performance.md#ibgp), one link between regions changes 2.5% of the
-routes of the full mesh, in 0.6 s. With reflectors it costs 7 billion route changes and 17 s, three times a convergence from empty tables.
+The threshold is not tuned. On the [carrier of 6,000 routers](../docs/performance.md#ibgp), one link between regions changes 0.007% of the
+selections with reflectors, but withdrew and flooded 7 billion routes. Events under an overlay now have the budget of a rollout, so a class that
+exceeds it starts from empty tables. One run each, on a loaded machine with 4 threads:
+
+| seconds for the event, and for empty tables in the same run | without the budget | with it |
+|---|--:|--:|
+| reflectors, a link between regions | 25.0 and 10.1 | 12.3 and 10.4 |
+| full mesh, a core router | 17.8 and 4.8 | 8.7 and 6.8 |
+
+The repair in place arrived at the same time, and is part of the second column. The limit is far lower, since so few selections change: a client
+whose reflectors offer the same exit needs no visit. That needs a table of exits beside the slots. Not built.
 
 **Packets.** A *packet table* has the same format as a table of routes, with the IGP's next hops in place of the sessions. All folds
 of the analyses assume that paths end. At first each table therefore ended its own paths, on a loop or before a router without the route.
@@ -76,6 +85,11 @@ representation: a table has one route for each router, and a client may select a
 The session that really carries the best route cannot always support it: two reflectors may each prefer the other's client, which would be a
 cycle. So any session may, if its sender's route is no worse before the IGP distance. The number of sessions ranks next, so ranks still
 rise along each path. The real carrier always qualifies, because it hears that route too.
+
+On the carrier, add-path takes 16 CPU seconds, half of what `fewest_reflections` takes, and 150 once one router has no reflector. A third of
+that is the search for each router's nearest exit, which is repeated for each class, and another third the packet tables with `multipath`.
+Classes with the same best exits could share both. The first version, which searched the best routes for each group of routers and replaced
+offers lane by lane, was timed only in a build without full optimization (530).
 
 ## Composition
 
