@@ -42,6 +42,9 @@ On 136 one-core machines at the largest size, in seconds, one run each. The earl
 In another run, one host was killed every 20 s and started 2 s later. Rollouts that did not meet its outage took 0.5 to 1.0 s, as without it. One that did took 4.5 s: the outage 2.3,
 the model and the stored routes 1.8, and the rollout itself 0.4. A wide edit took 15.4 s, of which 5.3 were the return.
 
+With 4 workers and a BGP policy of 3,000 rules, on one machine with a load of 70 to 110, the same restarts gave 27 rollouts a median of 0.9 s and a maximum of 9.4. Eight without restarts had 0.75 and 3.6.
+A network update took 14.7 s against 13.2 in one pair of runs, and 20.6 against 9.1 in another.
+
 With 16 workers in one plane, a return takes 29 s of CPU for routing and sockets, where the loss takes 390. The file has 90 MB for each worker there, and 7 MB with 34 planes.
 
 ## What remains
