@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use metaroute_network::Network;
+use metaroute_policy::Policy;
 use metaroute_testing::{TestRng, compile_policy, create_rng, for_each_seed};
 use rand::{Rng, seq::IndexedRandom};
 
@@ -70,15 +71,29 @@ fn generate_domains(rng: &mut TestRng) -> Network {
     .unwrap()
 }
 
+fn compile_rules(rules: &[String]) -> Arc<Policy> {
+    Arc::new(compile_policy(&TEMPLATE.split("{}").interleave(rules.iter().map(String::as_str)).join("")))
+}
+
+/// The link from `b` to `c` overwrites the metric, but first turns it into a longer path for `d` too.
+#[test]
+fn an_edit_spreads_through_a_rule_of_another_register() {
+    let links = "router,neighbor,external,circuit,cost\na,b,0,1,1\nb,c,1,2,1\nc,d,1,0,1\na,e,1,0,1\ne,d,1,0,1";
+    let network = Network::from_csv("name\na\nb\nc\nd\ne", links, "prefix,router\n10.0.0.0/8,a").unwrap();
+    let mut rules = ACTIONS.map(|_| String::new());
+    rules[0] = "if link.circuit == 2 and route.metric > 6 then add 2 else".to_owned();
+    let before = converge_simulation(&compile_rules(&rules), &network);
+    rules[5] = "if link.circuit == 1 then add 7 else".to_owned();
+    let after = apply_model(&before, derive_model(&before, &compile_rules(&rules), &network));
+    assert_stable_state(&after);
+    assert_eq!(after.totals().route_change_count, 1);
+}
+
 #[test]
 fn each_edit_matches_the_oracle() {
     for_each_seed(40, |seed| {
         let rng = &mut create_rng(seed);
         let (network, mut rules) = (generate_domains(rng), ACTIONS.map(|actions| generate_rule(rng, actions)));
-        let compile_rules = |rules: &[String]| {
-            let source = TEMPLATE.split("{}").interleave(rules.iter().map(String::as_str)).join("");
-            Arc::new(compile_policy(&source))
-        };
         let mut simulation = converge_simulation(&compile_rules(&rules), &network);
         for _ in 0..25 {
             for _ in 0..rng.random_range(1..=2) {
