@@ -5,7 +5,7 @@ use std::sync::Arc;
 use metaroute_engine::{Model, Progress, Simulation};
 use metaroute_network::{ArcContext, ArcId, Network};
 use metaroute_plain::Options;
-use metaroute_policy::{Claims, Direction, Sources};
+use metaroute_policy::{ClaimChanges, Claims, Direction, Sources};
 use metaroute_prover::ClaimProver;
 use metaroute_testing::{
     Oracle, TestRng, compile_policy, create_rng, for_each_seed, generate_external_network, generate_external_policy,
@@ -81,7 +81,7 @@ fn no_route_contradicts_a_proved_claim() {
                 let context = create_context(network.get_prefix(destination));
                 route.is_some_and(|route| claims.is_contradicted(index, &route.weight, &context))
             };
-            if prover.is_proved(index, &create_context(Default::default())) {
+            if prover.find_proof(index, &create_context(Default::default())).is_some() {
                 assert!(
                     !network.list_destinations().any(is_contradicted),
                     "{:?} on arc {arc}:\n{source}",
@@ -97,6 +97,85 @@ fn no_route_contradicts_a_proved_claim() {
     });
     let counts = [proved_count, refuted_count, unknown_count];
     assert!(proved_count > 1000 && refuted_count > 1000 && unknown_count * 100 < refuted_count, "{counts:?}");
+}
+
+/// Returns the rules of each of some neighbors, in the style of a `match` or of a chain of `if`s.
+fn format_neighbor_rules(rules: &[Option<String>], is_chain: bool) -> String {
+    let rules = (2..).zip(rules).filter_map(|(asn, rule)| Some((asn, rule.as_ref()?)));
+    match is_chain {
+        true => {
+            rules.map(|(asn, rule)| format!("if neighbor.asn == {asn} then do {{ {rule} }} else ")).collect::<String>()
+                + "keep"
+        }
+        false => format!(
+            "match neighbor.asn {{ {} _ => keep }}",
+            rules.map(|(asn, rule)| format!("{asn} => {rule},")).collect::<String>()
+        ),
+    }
+}
+
+#[test]
+fn session_that_an_edit_does_not_affect_keeps_its_results() {
+    let mut counts = [0; 3];
+    for_each_seed(120, |seed| {
+        let rng = &mut create_rng(seed);
+        let (source, network) = (generate_external_policy(rng), &generate_external_network(rng).parse().unwrap());
+        let generate_rule = |rng: &mut TestRng| {
+            let rule = format!(
+                "if {} then prohibit else {{ communities: insert 5:{} }}",
+                generate_session_condition(rng),
+                rng.random_range(0..9)
+            );
+            rng.random_bool(0.8).then_some(rule)
+        };
+        let generate_condition = |rng: &mut TestRng| {
+            format!("neighbor.name != \"r{}\" and {}", rng.random_range(3..9), generate_session_condition(rng))
+        };
+        let (mut rules, mut conditions) =
+            ([(); 5].map(|()| generate_rule(rng)), [(); 5].map(|()| generate_condition(rng)));
+        let versions = [(); 2].map(|()| {
+            match rng.random_range(0..9) {
+                index @ 0..5 => rules[index] = generate_rule(rng),
+                index => conditions[index - 5] = generate_condition(rng),
+            }
+            let (definitions, body) = source.split_once("policy edge =").unwrap();
+            let terms = format_neighbor_rules(&rules, seed % 2 == 0);
+            let source = format!(
+                "{definitions} let received = {}  let sent = {}  policy edge = filter(route_map({body}, receive = {terms})) {{
+                    deny receive {} and neighbor.asn == 3  deny send {}  deny receive received and sent and neighbor.asn == 9 }}",
+                conditions[0], conditions[1], conditions[2], conditions[3]
+            );
+            let claims = [(Direction::Receive, "received"), (Direction::Send, "sent"), (Direction::Receive, &conditions[4])];
+            Claims::compile(&compile_policy(&source).sources, &claims).unwrap()
+        });
+        let Some(changes) = ClaimChanges::new(versions.each_ref()) else { return };
+        let bindings = versions.each_ref().map(|claims| network.bind(&claims.policy.program).unwrap());
+        let programs = [0, 1].map(|side| versions[side].build_query_program(bindings[side].symbols()));
+        let mut provers = [0, 1].map(|side| ClaimProver::new(&versions[side], &programs[side]));
+        for (index, arc) in itertools::iproduct!(0..3, network.list_arcs()) {
+            let create_context = |side: usize| ArcContext {
+                program: &versions[side].policy.program,
+                network,
+                bindings: &bindings[side],
+                arc,
+                prefix: Default::default(),
+            };
+            let contexts = [0, 1].map(create_context);
+            if versions[1].is_session(Direction::ALL[index % 2], &contexts[1]) {
+                let [old, new] = [0, 1].map(|side| {
+                    (
+                        versions[side].is_vacuous(index, &contexts[side]),
+                        provers[side].find_proof(index, &contexts[side]),
+                    )
+                });
+                let is_affected = changes.has_other_rules(&contexts) || changes.has_other_claim(index, &contexts);
+                assert!(is_affected || old == new, "claim {index} on arc {arc}");
+                counts[usize::from(is_affected) + usize::from(old != new)] += 1;
+            }
+        }
+    });
+    // Most sessions are unaffected, and some change their result.
+    assert!(counts[0] > 2 * counts[1] && counts[2] > 20, "{counts:?}");
 }
 
 /// Returns a prefix within 10.0.0.0/28, and a length that is at least its own.
@@ -163,7 +242,7 @@ fn claim_about_prefixes_and_origins_is_proved_exactly_if_no_announcement_contrad
                     let route = oracle.get_route(network.get_sender(arc), id).unwrap();
                     claims.is_contradicted(index, &route.weight, &create_context(arc, network.get_prefix(id)))
                 });
-            let is_proved = prover.is_proved(index, &create_context(ArcId(0), Default::default()));
+            let is_proved = prover.find_proof(index, &create_context(ArcId(0), Default::default())).is_some();
             let is_refuted = prover.find_counterexample(index, |prefix| create_context(ArcId(0), prefix)).is_some();
             assert_eq!([!is_proved, is_refuted], [is_contradicted; 2], "{rule:?}\n{files:?}");
             counts[usize::from(is_proved)] += 1;

@@ -1,6 +1,6 @@
 //! Claims that no route of some kind crosses a session with an external router.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use itertools::Itertools;
 
@@ -19,8 +19,8 @@ pub(crate) const CLAIMS_FILE: &str = "\u{7f}never";
 /// A policy that has been compiled together with some conditions.
 pub struct Claims {
     pub policy: Arc<Policy>,
-    boundary: Arc<Boundary>,
-    index: GuardIndex,
+    pub(crate) boundary: Arc<Boundary>,
+    index: OnceLock<GuardIndex>,
 }
 
 /// The routes that contradict a claim on one session, and maybe others that exceed the bound of a component. Its conditions read only
@@ -36,7 +36,7 @@ pub struct ClaimQuery {
 }
 
 /// Replaces the id of each prefix list and symbol by a key of its content.
-struct ListKeys<'a>(&'a Program);
+pub(crate) struct ListKeys<'a>(pub &'a Program);
 
 impl Renumbering for ListKeys<'_> {
     fn get_attribute(&self, id: AttributeId) -> &Attribute {
@@ -98,7 +98,11 @@ impl Claims {
         if boundary.claims.len() != claims.len() {
             return Err("expected one condition".to_owned());
         }
-        Ok(Self { index: GuardIndex::new(&policy), policy, boundary })
+        Ok(Self { index: OnceLock::new(), policy, boundary })
+    }
+
+    fn load_index(&self) -> &GuardIndex {
+        self.index.get_or_init(|| GuardIndex::new(&self.policy))
     }
 
     /// Whether a route that crosses the link of `context` leaves or enters the network in `direction`.
@@ -148,7 +152,7 @@ impl Claims {
         let (program, (direction, claim)) = (&self.policy.program, &self.boundary.claims[index]);
         let context = OpenSession(context, &self.boundary);
         let known = self.list_known_values(*direction, &context);
-        let session = Session { claims: self, context: &(&self.index, &context), known: &known };
+        let session = Session { claims: self, context: &(self.load_index(), &context), known: &known };
         let denials = session.select_rules(&program.denials, |denial| &denial.condition);
         let actions = program.components.iter().enumerate().filter(|_| reads_actions);
         let prohibitions = (denials.into_iter().map(|denial| session.specialize_condition(&denial.condition)))
@@ -243,7 +247,7 @@ impl Claims {
     pub fn is_contradicted(&self, index: usize, route: &Weight, context: &impl Context) -> bool {
         let context = OpenSession(context, &self.boundary);
         self.policy.program.evaluate_condition(&self.boundary.claims[index].1.condition, route, &context)
-            && self.index.extend(route, &context).is_ok()
+            && self.load_index().extend(route, &context).is_ok()
     }
 }
 
@@ -259,7 +263,7 @@ fn test_ends(id: ComponentId, ends: [Operand; 2]) -> Condition {
 }
 
 /// A session that its `max_prefixes` has not closed, since the neighbor can change its announcements.
-struct OpenSession<'a, C>(&'a C, &'a Boundary);
+pub(crate) struct OpenSession<'a, C>(pub &'a C, pub &'a Boundary);
 
 impl<C: Context> Context for OpenSession<'_, C> {
     fn get_value(&self, operand: Operand) -> Value {

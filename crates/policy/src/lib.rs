@@ -35,6 +35,7 @@ mod algebra;
 mod boundary;
 mod cancellation;
 mod check;
+mod claim_changes;
 mod claims;
 mod compile;
 mod condition;
@@ -82,6 +83,7 @@ mod weight;
 pub use algebra::{Algebra, AlgebraKind};
 pub use boundary::{ANNOUNCED, BgpAttribute, Boundary, Direction, INSIDE, STAGE, STAGE_NAME};
 pub use cancellation::{CancelOnDrop, Cancellation, Cancelled, poll_cancellation};
+pub use claim_changes::ClaimChanges;
 pub use claims::{ClaimQuery, Claims};
 pub use compile::{
     Analysis, CompilationPin, Policy, Reference, analyze, compile, compile_submission, compile_uncached,

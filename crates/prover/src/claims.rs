@@ -28,10 +28,17 @@ const MAX_BATCH_SIZE: usize = 256;
 /// The number of solutions that are tried on the reference evaluator.
 const MAX_WITNESS_COUNT: usize = 16;
 
-/// Whether a condition is proved to have no solution.
-struct IsEmpty(bool);
+/// The entries of the VRP tables for which a proof holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClaimProof {
+    ForAllVrps,
+    ForTheseVrps,
+}
 
-impl Memoized for IsEmpty {
+/// The proof that a condition has no solution, if one was found.
+struct EmptinessResult(Option<ClaimProof>);
+
+impl Memoized for EmptinessResult {
     fn count_bytes(&self) -> usize {
         0
     }
@@ -47,17 +54,21 @@ pub struct ClaimProver<'a> {
     /// Of all that a proof reads besides its condition.
     layout_key: Fingerprint,
     /// For each claim.
-    cores: HashMap<usize, Vec<ClaimQuery>>,
+    cores: HashMap<usize, Vec<(ClaimQuery, ClaimProof)>>,
 }
 
 impl<'a> ClaimProver<'a> {
     /// `program` is the result of [`Claims::build_query_program`].
     pub fn new(claims: &'a Claims, program: &'a Program) -> Self {
-        let layout = Layout::new(program, &claims.policy.algebra);
         // The key of a condition has the texts of its symbols. Other communities cannot affect a proof, so an edit may add some.
         let mut state = DefaultHasher::new();
         let has_other_symbols =
             program.components.iter().any(|own| own.kind.has_symbols() && !own.kind.is_unranked_communities());
+        let layout = if has_other_symbols {
+            Layout::new(program, &claims.policy.algebra)
+        } else {
+            Layout::without_rules(program)
+        };
         if has_other_symbols {
             layout.hash_declarations(&mut state);
         }
@@ -66,22 +77,24 @@ impl<'a> ClaimProver<'a> {
         Self { claims, layout, layout_key, cores: HashMap::default() }
     }
 
-    /// Whether the claim at `index` is proved on the session of `context`.
-    pub fn is_proved(&mut self, index: usize, context: &impl Context) -> bool {
+    /// Tries to prove the claim at `index` on the session of `context`.
+    pub fn find_proof(&mut self, index: usize, context: &impl Context) -> Option<ClaimProof> {
         let build_query = |reads_actions| {
             let query = self.claims.build_query(index, context, reads_actions);
-            (!self.has_core(index, &query)).then_some(query)
+            self.find_core_proof(index, &query).map_or(Ok(query), Err)
         };
-        let Some(query) = build_query(false).and_then(|_| build_query(true)) else { return true };
-        let is_proved = self.is_empty(&self.claims.build_condition(&query));
-        if is_proved
-            && query.prohibitions.len() <= MAX_CORE_SEARCH_LENGTH
+        let query = match build_query(false).and_then(|_| build_query(true)) {
+            Ok(query) => query,
+            Err(proof) => return Some(proof),
+        };
+        let proof = self.prove_empty(&self.claims.build_condition(&query))?;
+        if query.prohibitions.len() <= MAX_CORE_SEARCH_LENGTH
             && self.cores.get(&index).map_or(0, Vec::len) < MAX_CORE_COUNT
         {
-            let core = self.find_core(query);
-            self.cores.entry(index).or_default().push(core);
+            let core = self.find_core(query, proof);
+            self.cores.entry(index).or_default().push((core, proof));
         }
-        is_proved
+        Some(proof)
     }
 
     /// Returns a route, before extension, that contradicts the claim at `index` on the reference evaluator. `create_context`
@@ -98,61 +111,70 @@ impl<'a> ClaimProver<'a> {
             .map_while(|batch| batch)
             .filter(|batch| !self.is_batch_empty(batch))
             .flatten();
-        open_cases.filter(|(_, case)| !self.is_empty(case)).take(MAX_WITNESS_COUNT).find_map(|(prefix, case)| {
-            let mut solution = self.solve_condition(&case, |budget, encoder, goal| {
-                budget
-                    .solve_simply(encoder, goal)
-                    .filter(|&is_solved| is_solved)
-                    .and_then(|_| encoder.decode_solution())
-            })?;
-            let read_end = |operand| solution.attributes.get(&operand).copied().unwrap_or(ABSENT);
-            let route = self.claims.complete_route(&query, solution.weights.swap_remove(0), read_end);
-            self.claims.is_contradicted(index, &route, &create_context(prefix)).then_some((prefix, route))
-        })
+        open_cases.filter(|(_, case)| self.prove_empty(case).is_none()).take(MAX_WITNESS_COUNT).find_map(
+            |(prefix, case)| {
+                let mut solution = self.solve_condition(&case, |budget, encoder, goal| {
+                    budget
+                        .solve_simply(encoder, goal)
+                        .filter(|&is_solved| is_solved)
+                        .and_then(|_| encoder.decode_solution())
+                })?;
+                let read_end = |operand| solution.attributes.get(&operand).copied().unwrap_or(ABSENT);
+                let route = self.claims.complete_route(&query, solution.weights.swap_remove(0), read_end);
+                self.claims.is_contradicted(index, &route, &create_context(prefix)).then_some((prefix, route))
+            },
+        )
     }
 
-    /// Whether `query` prohibits what it claims, or has all prohibitions of a core.
-    fn has_core(&self, index: usize, query: &ClaimQuery) -> bool {
-        let is_subset = |core: &ClaimQuery| {
+    /// Returns a proof if `query` prohibits what it claims, or has all prohibitions of a core.
+    fn find_core_proof(&self, index: usize, query: &ClaimQuery) -> Option<ClaimProof> {
+        let is_subset = |(core, _): &&(ClaimQuery, _)| {
             core.claimed == query.claimed
                 && core.prohibitions.iter().all(|prohibition| query.prohibitions.contains(prohibition))
                 && core.list_known_components() == query.list_known_components()
         };
-        query.prohibitions.contains(&query.claimed)
-            || self.cores.get(&index).is_some_and(|cores| cores.iter().any(is_subset))
+        let is_prohibited = query.prohibitions.contains(&query.claimed);
+        is_prohibited
+            .then_some(ClaimProof::ForAllVrps)
+            .or_else(|| Some(self.cores.get(&index)?.iter().find(is_subset)?.1))
     }
 
-    /// Removes each prohibition that the proof of `query` does not need. The last ones are the most specific to its session.
-    fn find_core(&self, mut query: ClaimQuery) -> ClaimQuery {
+    /// Removes each prohibition that `proof` of `query` does not need. The last ones are the most specific to its session.
+    fn find_core(&self, mut query: ClaimQuery, proof: ClaimProof) -> ClaimQuery {
         for index in (0..query.prohibitions.len()).rev() {
             let prohibition = query.prohibitions.remove(index);
-            if !self.is_empty(&self.claims.build_condition(&query)) {
+            if self.prove_empty(&self.claims.build_condition(&query)) != Some(proof) {
                 query.prohibitions.insert(index, prohibition);
             }
         }
         query
     }
 
-    /// Whether it is proved that no route satisfies `condition`.
-    fn is_empty(&self, condition: &Condition) -> bool {
+    /// Tries to prove that no route satisfies `condition`.
+    fn prove_empty(&self, condition: &Condition) -> Option<ClaimProof> {
         if let Condition::Constant(holds) = condition {
-            return !holds;
+            return (!holds).then_some(ClaimProof::ForAllVrps);
         }
         let program = self.layout.program;
-        let compute = || {
-            IsEmpty(if condition.list_prefix_lists().is_empty() {
-                self.solve_condition(condition, |budget, encoder, goal| budget.solve_goal(encoder, goal)) == Some(false)
-            } else {
-                // A proof that needs no entry of a VRP table is faster, and survives its refresh.
-                condition.relax_vrp_tests(program).is_some_and(|relaxed| self.is_empty(&relaxed))
-                    || self.list_batches(condition).all(|batch| batch.is_some_and(|batch| self.is_batch_empty(&batch)))
+        let find_proof = || {
+            let lists = condition.list_prefix_lists();
+            if lists.is_empty() {
+                let result = self.solve_condition(condition, |budget, encoder, goal| budget.solve_goal(encoder, goal));
+                return (result == Some(false)).then_some(ClaimProof::ForAllVrps);
+            }
+            // A proof that needs no entry of a VRP table is faster, and survives its refresh.
+            condition.relax_vrp_tests(program).and_then(|relaxed| self.prove_empty(&relaxed)).or_else(|| {
+                let reads_vrps = lists.iter().any(|&id| program.prefix_lists[id].is_vrp_table());
+                let is_empty =
+                    self.list_batches(condition).all(|batch| batch.is_some_and(|batch| self.is_batch_empty(&batch)));
+                is_empty.then_some(if reads_vrps { ClaimProof::ForTheseVrps } else { ClaimProof::ForAllVrps })
             })
         };
-        get_or_compute(&(self.layout_key, condition.compute_content_key(program)), compute).0
+        get_or_compute(&(self.layout_key, condition.compute_content_key(program)), || EmptinessResult(find_proof())).0
     }
 
     fn is_batch_empty(&self, batch: &[(IpNet, Condition)]) -> bool {
-        self.is_empty(&Condition::disjoin(batch.iter().map(|(_, case)| case.clone())))
+        self.prove_empty(&Condition::disjoin(batch.iter().map(|(_, case)| case.clone()))).is_some()
     }
 
     /// Yields each distinct case of `condition` for a fixed prefix, with one such prefix, in batches of growing size. `None` means

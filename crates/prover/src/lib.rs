@@ -42,7 +42,7 @@ mod search;
 mod summary;
 mod violation;
 
-pub use claims::ClaimProver;
+pub use claims::{ClaimProof, ClaimProver};
 pub use compatibility::{compute_compatibility_key, find_incompatibility};
 pub use invariant::Invariant;
 pub use metaroute_policy::{Cancellation, Cancelled};

@@ -7,6 +7,7 @@ mod check;
 mod difference;
 mod examples;
 
+mod claim_results;
 mod fallback;
 mod increase;
 mod lanes;

@@ -1,21 +1,20 @@
 //! `never receive` and `never send`: assertions about every route that could cross a session with an external router.
 
+use super::claim_results::{ClaimResults, SessionResult};
 use super::{Assertions, describe_failure};
 use crate::AssertionResult;
 use crate::error::{AnalysisError, Result};
 use crate::gate::{StateFinding, Subject};
 use crate::scenario::PolicyVersion;
 use foldhash::HashSet;
-use ipnet::IpNet;
 use itertools::Itertools;
 use metaroute_engine::Model;
-use metaroute_network::{ArcContext, ArcId, Bindings, Network, RouterId};
-use metaroute_policy::{Claims, Direction, Program, Sources, poll_cancellation};
-use metaroute_prover::ClaimProver;
+use metaroute_network::{ArcId, RouterId};
+use metaroute_policy::{Claims, Direction, Sources};
 use metaroute_report::{MemberSet, abbreviate_text};
 use metaroute_selector::{RouterSelector, RouterTable, select_routers};
 use serde::{Deserialize, Serialize};
-use std::rc::Rc;
+use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Claim {
@@ -39,31 +38,11 @@ struct Sessions {
     violations: Vec<Violation>,
 }
 
-/// Claims that have been compiled together, on one network.
-struct BoundClaims {
-    compiled: Claims,
-    network: Network,
-    bindings: Bindings,
-    query_program: Program,
-}
-
 /// A session on which the claim at `index` of `claims` is not proved.
 struct Violation {
-    claims: Rc<BoundClaims>,
+    claims: Arc<ClaimResults>,
     index: usize,
     arc: ArcId,
-}
-
-impl BoundClaims {
-    fn create_context(&self, arc: ArcId, prefix: IpNet) -> ArcContext<'_> {
-        ArcContext {
-            program: &self.compiled.policy.program,
-            network: &self.network,
-            bindings: &self.bindings,
-            arc,
-            prefix,
-        }
-    }
 }
 
 impl Violation {
@@ -75,12 +54,9 @@ impl Violation {
 
     /// Searches for a route that crosses the session in `direction`. That costs more than to find that there is no proof.
     fn describe_route(&self, direction: Direction) -> String {
-        let (BoundClaims { compiled, bindings, query_program, .. }, [sender, receiver]) =
-            (&*self.claims, self.get_ends());
+        let (ClaimResults { compiled, bindings, .. }, [sender, receiver]) = (&*self.claims, self.get_ends());
         let create_context = |prefix| self.claims.create_context(self.arc, prefix);
-        let Some((prefix, route)) =
-            ClaimProver::new(compiled, query_program).find_counterexample(self.index, create_context)
-        else {
+        let Some((prefix, route)) = self.claims.create_prover().find_counterexample(self.index, create_context) else {
             return format!("no proof was found for the routes from {sender} to {receiver}");
         };
         let route = compiled.format_route(direction, &route, bindings.symbols());
@@ -147,10 +123,13 @@ impl Claim {
     }
 }
 
+fn list_conditions(claims: &[Claim]) -> Vec<(Direction, &str)> {
+    claims.iter().map(|claim| (claim.direction, claim.condition.as_str())).collect()
+}
+
 /// Compiles `claims` in as few groups as their errors allow.
 fn compile_groups<'a>(claims: &'a [Claim], sources: &Sources) -> Vec<(&'a [Claim], Result<Claims, String>)> {
-    let conditions = claims.iter().map(|claim| (claim.direction, claim.condition.as_str())).collect_vec();
-    match Claims::compile(sources, &conditions) {
+    match Claims::compile(sources, &list_conditions(claims)) {
         Err(_) if claims.len() > 1 && Claims::compile(sources, &[]).is_ok() => {
             claims.chunks(claims.len().div_ceil(2)).flat_map(|half| compile_groups(half, sources)).collect()
         }
@@ -158,9 +137,20 @@ fn compile_groups<'a>(claims: &'a [Claim], sources: &Sources) -> Vec<(&'a [Claim
     }
 }
 
-/// Without `versions`, every router runs the policy of `model`.
-fn decide_claims(claims: &[Claim], model: &Model, versions: &[PolicyVersion]) -> Vec<Outcome> {
+/// Without `versions`, every router runs the policy of `model`. `base` has a policy from which those may differ little.
+fn decide_claims(claims: &[Claim], [model, base]: [&Model; 2], versions: &[PolicyVersion]) -> Vec<Outcome> {
     let table = RouterTable::new(model);
+    // With `routers`, it decides only their sessions.
+    let decide_version = |sources: &Sources, routers: Option<&HashSet<RouterId>>| {
+        let decide_compiled =
+            |(group, compiled): (&[Claim], Result<Claims, String>)| match compiled.and_then(|compiled| {
+                ClaimResults::new((&list_conditions(group), compiled), (model, routers.is_none()), base)
+            }) {
+                Ok(results) => decide_group(group, &results, routers, &table),
+                Err(error) => group.iter().map(|_| Err(error.clone())).collect(),
+            };
+        compile_groups(claims, sources).into_iter().flat_map(decide_compiled).collect_vec()
+    };
     let merge_outcomes = |(left, right): (Outcome, Outcome)| {
         let (mut left, right) = (left?, right?);
         left.count += right.count;
@@ -169,64 +159,37 @@ fn decide_claims(claims: &[Claim], model: &Model, versions: &[PolicyVersion]) ->
         Ok(left)
     };
     (versions.iter())
-        .map(|(policy, routers)| {
-            decide_version(claims, &policy.sources, Some(&routers.iter().copied().collect()), (model, &table))
-        })
+        .map(|(policy, routers)| decide_version(&policy.sources, Some(&routers.iter().copied().collect())))
         .reduce(|left, right| left.into_iter().zip(right).map(merge_outcomes).collect())
-        .unwrap_or_else(|| decide_version(claims, model.compiled_policy().sources(), None, (model, &table)))
+        .or_else(|| Some(decide_group(claims, &ClaimResults::find(&list_conditions(claims), model)?, None, &table)))
+        .unwrap_or_else(|| decide_version(model.compiled_policy().sources(), None))
 }
 
-/// Decides `claims` on the sessions of `routers`, or else of all routers, which run `sources`.
-fn decide_version(
-    claims: &[Claim],
-    sources: &Sources,
-    routers: Option<&HashSet<RouterId>>,
-    state: (&Model, &RouterTable),
-) -> Vec<Outcome> {
-    let decide_group = |(group, compiled): (&[Claim], Result<Claims, String>)| {
-        let outcomes = compiled.and_then(|compiled| decide_group(group, compiled, routers, state));
-        outcomes.unwrap_or_else(|error| group.iter().map(|_| Err(error.clone())).collect())
-    };
-    compile_groups(claims, sources).into_iter().flat_map(decide_group).collect()
-}
-
-/// Sessions that are down count too, so that no failure or repair changes an outcome.
 fn decide_group(
     claims: &[Claim],
-    compiled: Claims,
+    results: &Arc<ClaimResults>,
     routers: Option<&HashSet<RouterId>>,
-    (model, table): (&Model, &RouterTable),
-) -> Result<Vec<Outcome>, String> {
-    let (network, program): (&Network, _) = (table.network, &*compiled.policy.program);
-    let bindings = network.bind_declarations(program, Some((model.declarations(), model.bindings())));
-    let bindings = bindings.map_err(|error| error.to_string())?.without_overlay();
-    let query_program = compiled.build_query_program(bindings.symbols());
-    let bound = Rc::new(BoundClaims { compiled, network: network.clone(), bindings, query_program });
-    let (compiled, create_context) = (&bound.compiled, |arc| bound.create_context(arc, Default::default()));
-    let mut prover = ClaimProver::new(compiled, &bound.query_program);
-    let arcs = Direction::ALL.map(|direction| {
-        let is_session = |&arc: &ArcId| compiled.is_session(direction, &create_context(arc));
-        network.list_arcs().filter(is_session).collect_vec()
-    });
+    table: &RouterTable,
+) -> Vec<Outcome> {
+    let (network, mut prover) = (table.network, None);
     let decide_claim = |(index, claim): (usize, &Claim)| {
-        let (is_selected, mut sessions) = (claim.select_routers(table)?, Sessions::default());
-        for &arc in &arcs[claim.direction as usize] {
-            poll_cancellation();
-            let ends = [network.get_sender(arc), network.get_receiver(arc)];
-            let router = ends[usize::from(claim.direction == Direction::Receive)];
-            if !is_selected[router.index()] || routers.is_some_and(|routers| !routers.contains(&router)) {
-                continue;
-            }
-            sessions.count += 1;
-            if compiled.is_vacuous(index, &create_context(arc)) {
-                sessions.vacuous_count += 1;
-            } else if !prover.is_proved(index, &create_context(arc)) {
-                sessions.violations.push(Violation { claims: bound.clone(), index, arc });
-            }
-        }
-        Ok(sessions)
+        let is_router_selected = claim.select_routers(table)?;
+        let is_selected = |arc| {
+            let router =
+                if claim.direction == Direction::Receive { network.get_receiver(arc) } else { network.get_sender(arc) };
+            is_router_selected[router.index()] && routers.is_none_or(|routers| routers.contains(&router))
+        };
+        let sessions = results.decide_claim(index, is_selected, &mut prover);
+        let list_arcs = |expected| sessions.iter().filter(move |(_, result)| *result == expected).map(|&(arc, _)| arc);
+        Ok(Sessions {
+            count: sessions.len(),
+            vacuous_count: list_arcs(SessionResult::Vacuous).count(),
+            violations: list_arcs(SessionResult::Unproved)
+                .map(|arc| Violation { claims: results.clone(), index, arc })
+                .collect(),
+        })
     };
-    Ok(claims.iter().enumerate().map(decide_claim).collect())
+    claims.iter().enumerate().map(decide_claim).collect()
 }
 
 impl Assertions {
@@ -257,9 +220,11 @@ impl Assertions {
         if self.claims.is_empty() {
             return Vec::new();
         }
-        let outcomes = decide_claims(&self.claims, model, versions);
+        let outcomes = decide_claims(&self.claims, [model, base.unwrap_or(model)], versions);
         let is_proved = |outcome: &Outcome| outcome.as_ref().is_ok_and(|sessions| sessions.violations.is_empty());
-        let base = base.filter(|_| !outcomes.iter().all(is_proved)).map(|base| decide_claims(&self.claims, base, &[]));
+        let base = base
+            .filter(|_| !outcomes.iter().all(is_proved))
+            .map(|base| decide_claims(&self.claims, [base, model], &[]));
         let results = self.claims.iter().zip(outcomes).enumerate();
         results
             .map(|(index, (claim, outcome))| claim.to_result(outcome, base.as_ref().map(|base| &base[index])))

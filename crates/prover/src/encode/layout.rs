@@ -24,13 +24,26 @@ pub(crate) struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub(crate) fn new(program: &'a Program, algebra: &Algebra) -> Self {
-        let mut layout = Self {
+    /// A layout for conditions on components that have no symbols, except for communities that do not rank.
+    pub(crate) fn without_rules(program: &'a Program) -> Self {
+        let mut layout = Self::create_empty(program);
+        for (id, component) in program.components.iter().enumerate() {
+            layout.add_cost_probes(&component.kind, id);
+        }
+        layout
+    }
+
+    fn create_empty(program: &'a Program) -> Self {
+        Self {
             program,
             probes: vec![Vec::new(); program.components.len()],
             insertions: BTreeSet::new(),
             activations: vec![Vec::new(); program.components.len()],
-        };
+        }
+    }
+
+    pub(crate) fn new(program: &'a Program, algebra: &Algebra) -> Self {
+        let mut layout = Self::create_empty(program);
         // The tree is visited, not the program: lowering drops actions that a sub-expression on its own still has.
         algebra.list_nodes().into_iter().for_each(|node| layout.visit_node(node));
         layout
@@ -109,10 +122,14 @@ impl<'a> Layout<'a> {
                 self.probes[id].extend(symbols);
             }
         }
-        if let ComponentKind::Tags { costs, .. } = &component.kind {
+        self.add_cost_probes(&component.kind, id);
+    }
+
+    fn add_cost_probes(&mut self, kind: &ComponentKind, id: ComponentId) {
+        if let ComponentKind::Tags { costs, .. } = kind {
             self.probes[id].extend(costs.iter().map(|&(member, _)| Operand::Constant(member)));
         }
-        self.probes[id].extend(list_symbol_sources(self.program, kind));
+        self.probes[id].extend(list_symbol_sources(self.program, &self.program.components[id].kind));
     }
 
     fn visit_action(&mut self, action: &RelaxedAction, id: ComponentId) {
