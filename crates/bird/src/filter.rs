@@ -109,16 +109,15 @@ impl<'a> FilterWriter<'a> {
         format!("{declarations}\n{}", render_block(statements))
     }
 
-    /// Returns the function that makes a route a blackhole if `discards` prohibits it.
-    pub(crate) fn render_discard_function(&mut self, discards: &Statement) -> String {
+    /// Returns the function that makes a route a blackhole if `test` prohibits it. Its name is the scope and `suffix`.
+    pub(crate) fn render_blackhole_function(&mut self, suffix: &str, comment: &str, test: &Statement) -> String {
         let (encoding, ids) = (self.encoding, 0..self.encoding.registers.len());
         let declarations = ids.clone().map(|id| format!(" int {};", encoding.get_old_variable(id))).join("");
         let reads = ids
             .map(|id| format!("{} = read_field({});", encoding.get_old_variable(id), encoding.get_field_constant(id)));
-        let test = format!("if {} then dest = RTD_BLACKHOLE;", self.render_predicate(&discards.to_prohibition()));
+        let test = format!("if {} then dest = RTD_BLACKHOLE;", self.render_predicate(&test.to_prohibition()));
         format!(
-            "# Discards the packets of a route that the router still advertises.\n\
-             function {}{DISCARD_SUFFIX}()\nlclist old_communities;{declarations}\n{}",
+            "# {comment}\nfunction {}{suffix}()\nlclist old_communities;{declarations}\n{}",
             encoding.scope,
             render_block(itertools::chain!(["old_communities = bgp_large_community;".to_owned()], reads, [test]))
         )

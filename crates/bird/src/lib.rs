@@ -5,6 +5,7 @@
 //! compares.
 
 mod addresses;
+mod aggregates;
 mod directory;
 mod encoding;
 mod filter;
@@ -29,7 +30,7 @@ use encoding::Encoding;
 use manifest::{Generation, Manifest};
 use metaroute_network::{Network, NetworkError};
 use metaroute_policy::ir::{Shared, Statement, Translator};
-use metaroute_policy::{Diagnostic, Diagnostics, Policy};
+use metaroute_policy::{DISCARD_TEST, Diagnostic, Diagnostics, Policy};
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 
@@ -59,6 +60,8 @@ struct Export<'a> {
     encoding: Encoding,
     translator: Translator,
     own_routes: Vec<originations::OwnRoutes>,
+    /// By router.
+    aggregates: Vec<aggregates::Aggregates>,
     router_ids: Vec<Ipv4Addr>,
     asns: Vec<u32>,
     links: Vec<links::LinkIdentity>,
@@ -89,11 +92,12 @@ impl<'a> Export<'a> {
                 "a policy with an `overlay` cannot be exported",
             )));
         }
-        if let Some((id, _)) = program.list_dependencies().next() {
-            let diagnostic = Diagnostic::error(program.attributes[id].span, "BIRD cannot express this rule exactly")
-                .with_note("its filters cannot read the route that a router has selected for another prefix");
-            return Err(refuse_policy(diagnostic));
-        } else if let Some(rule) = program.route_tests.iter().flatten().next().filter(|_| program.multipath.is_some()) {
+        if let Some(rule) = program
+            .route_tests
+            .get(DISCARD_TEST)
+            .and_then(|rules| rules.first())
+            .filter(|_| program.multipath.is_some())
+        {
             let diagnostic = Diagnostic::error(rule.span, "BIRD cannot express `discard` with `multipath` exactly")
                 .with_note("it would test each of the routes that it merges, and not only the selected one");
             return Err(refuse_policy(diagnostic));
@@ -102,6 +106,8 @@ impl<'a> Export<'a> {
         let translator = Translator::new(program, bindings.symbols());
         let encoding = stack::check_nesting(program)
             .and_then(|()| Encoding::new(program, translator.list_registers(), bindings.symbols(), generation.number))
+            .map_err(|diagnostic| refuse_policy(*diagnostic))?;
+        let aggregates = aggregates::list_aggregates((program, network, &bindings), &translator)
             .map_err(|diagnostic| refuse_policy(*diagnostic))?;
         encoding::check_symbol_codes(bindings.symbols())?;
         addresses::check_prefixes(network)?;
@@ -114,6 +120,7 @@ impl<'a> Export<'a> {
         });
         Ok(Self {
             own_routes,
+            aggregates,
             discards: filter::list_discards(program, &translator, network, &bindings),
             merging: merging.transpose()?,
             router_ids: identities::assign_router_ids(network, &router_numbers)?,

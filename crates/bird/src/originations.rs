@@ -46,22 +46,39 @@ pub(crate) fn list_own_routes(
 }
 
 impl Export<'_> {
-    /// One protocol holds all prefixes of an IP version, so that a change of weight withdraws none.
-    pub(crate) fn render_originations(&self, own_routes: &OwnRoutes, version: u8) -> String {
+    /// Returns the statements of the filter that gives its weight to each own route whose prefix `is_selected`.
+    pub(crate) fn render_own_filter(
+        &self,
+        own_routes: &OwnRoutes,
+        version: u8,
+        is_selected: impl Fn(&IpNet) -> bool,
+    ) -> Vec<String> {
         let scope = &self.encoding.scope;
         let groups = own_routes.iter().filter(|((group_version, _), _)| *group_version == version);
-        let cases = groups.clone().map(|((_, values), prefixes)| {
+        let groups =
+            groups.map(|((_, values), prefixes)| (values, prefixes.iter().copied().filter(&is_selected).collect_vec()));
+        let cases = groups.filter(|(_, prefixes)| !prefixes.is_empty()).map(|(values, prefixes)| {
             let stores = values.iter().enumerate().flat_map(|(id, (rank, members))| {
                 let store = self.encoding.render_write(id, encode_rank(*rank));
                 std::iter::once(store).chain(self.encoding.render_member_assignment(id, members))
             });
             let end = format!("write_field(0, {scope}_TAG);\n{scope}_store_rank(1);\naccept;");
-            format!("if {} then {}", render_prefix_test(version, prefixes), render_block(stores.chain([end])))
+            format!("if {} then {}", render_prefix_test(version, &prefixes), render_block(stores.chain([end])))
         });
-        let filter = render_block(cases.chain(["reject;".to_owned()]));
+        cases.chain(["reject;".to_owned()]).collect()
+    }
+
+    /// One protocol holds all prefixes of an IP version but the sorted `aggregates`, so that a change of weight withdraws none.
+    pub(crate) fn render_originations(&self, own_routes: &OwnRoutes, version: u8, aggregates: &[IpNet]) -> String {
+        let (scope, is_static) = (&self.encoding.scope, |prefix: &IpNet| aggregates.binary_search(prefix).is_err());
+        let groups = own_routes.iter().filter(|((group_version, _), _)| *group_version == version);
+        let filter = render_block(self.render_own_filter(own_routes, version, is_static));
         let channel = render_block([format!("table {scope}_table{version};\nimport filter {filter};")]);
-        let routes =
-            groups.flat_map(|(_, prefixes)| prefixes).sorted().map(|prefix| format!("route {prefix} unreachable;"));
+        let routes = groups
+            .flat_map(|(_, prefixes)| prefixes)
+            .filter(|prefix| is_static(prefix))
+            .sorted()
+            .map(|prefix| format!("route {prefix} unreachable;"));
         let body = render_block(std::iter::once(format!("ipv{version} {channel};")).chain(routes));
         format!("protocol static {scope}_own{version} {body}")
     }

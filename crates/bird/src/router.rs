@@ -75,7 +75,15 @@ impl Export<'_> {
         let sessions =
             arcs.map(|(index, &arc)| self.render_session(&mut writer, arc, index, &previous_sessions)).collect_vec();
         let discards = self.discards.get(router.index()).filter(|statement| !statement.is_keep());
-        let discard_function = discards.map(|statement| writer.render_discard_function(statement));
+        let discard_function = discards.map(|statement| {
+            writer.render_blackhole_function(
+                DISCARD_SUFFIX,
+                "Discards the packets of a route that the router still advertises.",
+                statement,
+            )
+        });
+        let aggregates = &self.aggregates[router.index()];
+        let aggregate_sections = self.render_aggregates(&mut writer, aggregates, own_routes);
         let declarations = format!(
             "ipv4 table {scope}_table4;\nipv6 table {scope}_table6;\ndefine {scope}_TAG = {};\n{}",
             self.generation.compute_tag(),
@@ -83,7 +91,7 @@ impl Export<'_> {
         );
         let functions = [self.encoding.render_rank_function(), self.render_own_comparison(own_routes)];
         let tied_component_count = self.merging.as_ref().and_then(|merging| merging.component_count);
-        let originations = [4, 6].map(|version| self.render_originations(own_routes, version));
+        let originations = [4, 6].map(|version| self.render_originations(own_routes, version, &aggregates.prefixes));
         let sections = chain!(
             [declarations],
             writer.prefix_sets.definitions,
@@ -92,6 +100,7 @@ impl Export<'_> {
             discard_function,
             tied_component_count.map(|count| self.encoding.render_forwarding_rank_function(count)),
             originations,
+            aggregate_sections,
             sessions
         );
         let [start, end] = format_markers(self.generation.number);

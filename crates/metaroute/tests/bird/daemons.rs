@@ -126,10 +126,9 @@ impl Daemon {
 
     /// Returns the routes of the only generation, which the master tables rank again with `multipath`.
     pub(crate) fn read_advertised_routes(&self) -> Routes {
-        self.read_tables("table all")
+        self.read_tables("table g0_table4 table g0_table6")
     }
 
-    /// A route of a later table replaces that of an earlier one.
     fn read_tables(&self, tables: &str) -> Routes {
         let parse_route = |line: &str| Some((line.split(' ').next()?.parse().ok()?, parse_link(line, "_link")));
         self.run_birdc(&format!("show route primary {tables}")).lines().filter_map(parse_route).collect()

@@ -1,4 +1,4 @@
-//! `multipath` and `discard` on random small networks.
+//! `multipath`, `discard` and `aggregate` on random small networks.
 
 use crate::comparison::{list_kernel_routes, start_comparison};
 use crate::wiring::Wiring;
@@ -36,6 +36,19 @@ fn bird_agrees_on_the_discards_of_random_networks() {
     compare_random_networks(3, &[policy], BTreeMap::is_empty);
 }
 
+#[test]
+fn bird_agrees_on_the_aggregates_of_random_networks() {
+    // The first aggregate depends on the one prefix that is later withdrawn, and the second on the first.
+    let rules = r#"{
+        aggregate [10.0.0.0/23, 10.0.0.0/22] at true from prefix in [10.0.0.0/23 exact, 10.0.0.0/24 exact]
+        aggregate [10.0.4.0/22, 2001:db8::/46] at router.name != "r2" from route.igp == 1
+        aggregate 10.0.0.0/16 at true from route.igp > 2 and prefix in [10.0.0.0/22 le 23, 10.0.4.0/23 ge 24]
+    }"#;
+    let policies = ["lex(filtered, width)", "lex(multipath(filtered, max = 32), width)"]
+        .map(|algebra| format!("filter({algebra}) {rules}"));
+    compare_random_networks(3, &policies.each_ref().map(String::as_str), |links| !links.is_empty());
+}
+
 /// In each network, the links of some learned route must be ones that `is_expected`.
 fn compare_random_networks(seed_count: u64, policies: &[&str], is_expected: fn(&BTreeMap<LinkId, u64>) -> bool) {
     for_each_seed(seed_count, |seed| {
@@ -47,10 +60,14 @@ fn compare_random_networks(seed_count: u64, policies: &[&str], is_expected: fn(&
         });
         let links = format!("router,neighbor,metric,bandwidth\n{}", links.collect::<String>());
         let prefixes = (0..8).flat_map(|index| [format!("10.0.{index}.0/24"), format!("2001:db8:{index}::/48")]);
-        let rows = prefixes.chain(["10.0.0.0/16".to_owned()]).flat_map(|prefix| {
-            let origins = [(); 2].map(|()| rng.random_range(0..ROUTER_COUNT)).into_iter().dedup();
-            origins.map(move |origin| format!("{prefix},r{origin}\n"))
-        });
+        // `withdraw_prefixes` finds a row by the canonical form of its prefix.
+        let prefixes = prefixes.map(|prefix| prefix.replace(":0::", "::"));
+        let rows = prefixes
+            .chain(["10.0.0.0/16", "10.0.0.0/22", "10.0.0.0/23", "10.0.4.0/22", "2001:db8::/46"].map(str::to_owned))
+            .flat_map(|prefix| {
+                let origins = [(); 2].map(|()| rng.random_range(0..ROUTER_COUNT)).into_iter().dedup();
+                origins.map(move |origin| format!("{prefix},r{origin}\n"))
+            });
         let policy = format!("{DEFINITIONS}\npolicy test = {}", policies[seed as usize % policies.len()]);
         let destinations: String = rows.collect();
         let Some(mut comparison) = start_comparison(&policy, [&routers, &links], &destinations, Wiring::PointToPoint)
