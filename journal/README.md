@@ -14,6 +14,7 @@ as it was then; [the manual](../README.md#documentation) describes it now. [bugs
 - [The notation of BGP](bgp-notation.md)
 - [Local preference without a hidden component in the policy](hierarchy.md)
 - [Neighbors outside the model](external-routers.md)
+- [What a `never` assertion costs](never.md)
 
 ## The compiler
 
@@ -132,6 +133,7 @@ as it was then; [the manual](../README.md#documentation) describes it now. [bugs
 - [Changing exported routers without an outage](bird-generations.md)
 - [Edits that real routers got wrong](bird-edits.md)
 - [Importing FRR configurations](frr-import.md)
+- [Rules that read selected routes, on FRR and BIRD](route-rules-on-routers.md)
 - [The web page](web-page.md)
 - [Contradictions and exceptions in the manual](contradictions-and-exceptions.md)
 

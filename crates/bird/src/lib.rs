@@ -28,30 +28,10 @@ pub use directory::{ExportDirectory, ExportReport};
 
 use encoding::Encoding;
 use manifest::{Generation, Manifest};
-use metaroute_network::{Network, NetworkError};
+use metaroute_network::{ExportError, Network};
 use metaroute_policy::ir::{Shared, Statement, Translator};
-use metaroute_policy::{DISCARD_TEST, Diagnostic, Diagnostics, Policy};
+use metaroute_policy::{DISCARD_TEST, Diagnostic, Policy};
 use std::net::{IpAddr, Ipv4Addr};
-use std::path::PathBuf;
-
-/// The reason why nothing was exported.
-#[derive(Debug, thiserror::Error)]
-pub enum ExportError {
-    /// The diagnostics underline the sub-expression that BIRD cannot express exactly.
-    #[error(transparent)]
-    Inexpressible(Diagnostics),
-    #[error(transparent)]
-    Network(#[from] NetworkError),
-    #[error("{0}")]
-    UnsupportedNetwork(String),
-    #[error(
-        "the directory holds two generations, and the policy is compatible with neither; \
-         install the last export on every router, then pass --finish"
-    )]
-    UnfinishedChange,
-    #[error("{}: {message}", path.display())]
-    File { path: PathBuf, message: String },
-}
 
 /// One generation's part of the configurations of all routers.
 struct Export<'a> {
@@ -77,9 +57,7 @@ impl<'a> Export<'a> {
     /// Checks that BIRD can run `policy` on `network` exactly, and adds new routers and links to `manifest`.
     fn new(policy: &Policy, network: &'a Network, manifest: &mut Manifest) -> Result<Self, ExportError> {
         let (program, generation) = (&policy.program, manifest.generation.clone());
-        let refuse_policy = |diagnostic: Diagnostic| {
-            ExportError::Inexpressible(Diagnostics { items: vec![diagnostic], sources: policy.sources.clone() })
-        };
+        let refuse_policy = |diagnostic| ExportError::from_diagnostic(policy, diagnostic);
         if let Some(boundary) = policy.algebra.find_boundary() {
             let diagnostic = Diagnostic::error(boundary.span, "a policy with `external` routers cannot be exported")
                 .with_note("the configurations carry the weight in communities that such a router does not send")

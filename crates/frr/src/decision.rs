@@ -3,8 +3,8 @@
 use crate::{Refusal, refuse};
 use metaroute_network::{Bindings, Network};
 use metaroute_policy::{
-    ABSENT, AbsentRank, Action, AlgebraKind, BgpAttribute, ComponentId, ComponentKind, Diagnostic, Operand, Operation,
-    Overlay, Policy, Program, Span, Value,
+    ABSENT, AbsentRank, Action, AlgebraKind, BgpAttribute, ComponentId, ComponentKind, Condition, Diagnostic, Operand,
+    Operation, Overlay, Policy, PrefixList, PrefixListId, Program, Span, Value,
 };
 use std::collections::BTreeSet;
 
@@ -12,6 +12,18 @@ use std::collections::BTreeSet;
 const RANKED_ATTRIBUTES: [BgpAttribute; 3] = [BgpAttribute::LocalPreference, BgpAttribute::Path, BgpAttribute::Med];
 /// If the MED also counts reflections, the policy's value is multiplied by this.
 pub(crate) const MED_SCALE: Value = 256;
+/// The largest `maximum-paths` of a default build of FRR.
+const MAX_PATH_COUNT: usize = 64;
+
+fn has_member_test(condition: &Condition, id: ComponentId) -> bool {
+    match condition {
+        Condition::Not(operand) => has_member_test(operand, id),
+        Condition::All(operands) | Condition::Any(operands) => {
+            operands.iter().any(|operand| has_member_test(operand, id))
+        }
+        _ => matches!(condition, Condition::RouteHas(own, _) if *own == id),
+    }
+}
 
 pub(crate) struct Decision {
     /// The components before the IGP.
@@ -22,6 +34,11 @@ pub(crate) struct Decision {
     pub counts_reflections: bool,
     has_add_path: bool,
     pub is_missing_med_worst: bool,
+    pub max_path_count: usize,
+    /// The component by which a `hierarchy` marks the routes of peers and providers, if their preference does not tell them.
+    pub upstream_flag: Option<ComponentId>,
+    /// The RPKI export that the routers' cache stands for.
+    pub vrp_table: Option<PrefixListId>,
     /// Each local preference that a route can have. FRR can only test it for equality.
     pub preferences: BTreeSet<Value>,
 }
@@ -39,11 +56,6 @@ impl Decision {
             unreachable!("`find_overlay` has matched the node")
         };
         let (mut attributes, mut remaining, mut is_missing_med_worst) = (Vec::new(), RANKED_ATTRIBUTES.iter(), false);
-        if let Some(rule) = policy.program.route_tests.iter().flatten().next() {
-            return refuse(rule.span, "this rule");
-        } else if let Some((_, multipath)) = policy.algebra.find_multipath() {
-            return refuse(multipath.span, "`multipath`");
-        }
         for id in node.children[0].components.clone().filter(|&id| !policy.program.components[id].is_generated) {
             let (component, name) = (&policy.program.components[id], &policy.program.components[id].name);
             let refuse_with = |subject: &str, help: &str| {
@@ -78,6 +90,11 @@ impl Decision {
         }
         let counts_reflections = rules.ranks_reflections_first && !overlay.has_add_path && network.has_reflectors();
         let has_add_path = overlay.has_add_path && (overlay.within.is_some() || network.has_sessions_file());
+        let (program, multipath) = (&policy.program, policy.algebra.find_multipath().map(|(_, node)| node.span));
+        if let Some(span) = multipath.filter(|_| program.multipath.is_some_and(|own| own.weight.is_some())) {
+            return refuse(span, "the `weight` of `multipath`");
+        }
+        let flag = program.components.iter().position(|component| component.name == "hierarchy class");
         let (overlay, preferences) = (overlay.clone(), BTreeSet::new());
         Ok(Self {
             attributes,
@@ -86,6 +103,10 @@ impl Decision {
             counts_reflections,
             has_add_path,
             is_missing_med_worst,
+            max_path_count: program.multipath.map_or(1, |own| own.max_link_count.min(MAX_PATH_COUNT)),
+            upstream_flag: flag
+                .filter(|&id| program.denials.iter().any(|denial| has_member_test(&denial.condition, id))),
+            vrp_table: program.prefix_lists.iter().position(PrefixList::is_vrp_table),
             preferences,
         })
     }
@@ -114,11 +135,21 @@ impl Decision {
         }
     }
 
+    /// Whether FRR's MED is that of the policy, in a route that is being received or else in a selected one.
+    pub(crate) fn can_test_med(&self, is_received: bool) -> bool {
+        !self.is_missing_med_worst && (is_received || !self.counts_reflections && self.overlay.within.is_none())
+    }
+
     /// Returns the lines of `router bgp`.
     pub(crate) fn list_settings(&self) -> Vec<&'static str> {
         let med = if self.overlay.within.is_some() { "bgp deterministic-med" } else { "bgp always-compare-med" };
         let missing_med = self.is_missing_med_worst.then_some("bgp bestpath med missing-as-worst");
-        [med, "bgp bestpath compare-routerid", "no bgp network import-check"].into_iter().chain(missing_med).collect()
+        let relaxation = (self.max_path_count > 1).then_some("bgp bestpath as-path multipath-relax");
+        [med, "bgp bestpath compare-routerid", "no bgp network import-check"]
+            .into_iter()
+            .chain(missing_med)
+            .chain(relaxation)
+            .collect()
     }
 
     /// Returns the setting of each iBGP session that advertises more than the best route. In a full mesh with a total order,

@@ -11,6 +11,7 @@ pub(crate) const ACCEPT: NodeId = 1;
 /// Bits for the attributes that a test reads or a change writes.
 const PATH: u8 = 1;
 const COMMUNITIES: u8 = 2;
+const MED: u8 = 4;
 
 /// One `match` line. It reads the route before any change.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -21,6 +22,11 @@ pub(crate) enum Test {
     /// They are all large communities, or none is.
     Communities(Vec<CommunityRange>),
     Preference(Value),
+    Med(Value),
+    /// Whether origin validation finds the route valid, or else invalid.
+    Rpki {
+        is_valid: bool,
+    },
 }
 
 /// One `set` line.
@@ -37,6 +43,9 @@ pub(crate) enum Change {
     /// As in [`Test::Communities`].
     RemoveCommunities(Vec<CommunityRange>),
     ClearCommunities,
+    /// Sets a next hop that resolves to a blackhole.
+    Discard,
+    PreferGlobalNextHop,
 }
 
 impl Change {
@@ -46,7 +55,8 @@ impl Change {
             Self::Prepend(_) => PATH,
             Self::InsertCommunity(_) | Self::RemoveCommunities(_) | Self::ClearCommunities => COMMUNITIES,
             // Only `send` tests the preference, and only `receive` sets it.
-            Self::Normalize | Self::SetPreference(_) | Self::SetMed(_) | Self::AddMed(_) => 0,
+            Self::Normalize | Self::SetPreference(_) | Self::Discard | Self::PreferGlobalNextHop => 0,
+            Self::SetMed(_) | Self::AddMed(_) => MED,
         };
         written & chart.read_attributes[node] != 0
     }
@@ -74,7 +84,8 @@ impl Flowchart {
 
     pub(crate) fn add_test(&mut self, test: Test, then: NodeId, otherwise: NodeId) -> NodeId {
         let own = match test {
-            Test::Path(_) => PATH,
+            Test::Path(_) | Test::Rpki { .. } => PATH,
+            Test::Med(_) => MED,
             Test::Communities(_) => COMMUNITIES,
             Test::Prefix(_) | Test::Preference(_) => 0,
         };

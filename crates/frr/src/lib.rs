@@ -16,21 +16,13 @@ pub use regex::WELL_KNOWN_COMMUNITIES;
 
 use decision::Decision;
 use inventory::Inventory;
-use metaroute_network::{Bindings, Network, NetworkError};
-use metaroute_policy::{Diagnostic, Diagnostics, Policy, Program, Span};
+use itertools::Itertools;
+use metaroute_network::{Bindings, ExportError, Network};
+use metaroute_policy::{Diagnostic, Policy, Program, Span};
 use rayon::prelude::*;
 
-/// The reason why nothing was exported.
-#[derive(Debug, thiserror::Error)]
-pub enum ExportError {
-    /// The diagnostics underline the sub-expression that BGP cannot express.
-    #[error(transparent)]
-    Inexpressible(Diagnostics),
-    #[error(transparent)]
-    Network(#[from] NetworkError),
-    #[error("{0}")]
-    UnsupportedNetwork(String),
-}
+/// Marks the routes of peers and providers within the AS, for a `hierarchy` whose preferences do not tell them.
+pub const UPSTREAM_COMMUNITY: &str = "4200000000:0:1";
 
 /// The result of [`export_policy`].
 pub struct Export {
@@ -56,20 +48,21 @@ struct Context<'a> {
 
 /// Returns the configurations with which the internal routers of `network` run `policy`, which the prover must have accepted.
 pub fn export_policy(policy: &Policy, network: &Network) -> Result<Export, ExportError> {
-    let refuse_policy = |refusal: Refusal| {
-        ExportError::Inexpressible(Diagnostics { items: vec![*refusal], sources: policy.sources.clone() })
-    };
+    let refuse_policy = |refusal: Refusal| ExportError::from_diagnostic(policy, *refusal);
     let mut decision = Decision::new(policy, network).map_err(refuse_policy)?;
     // No session is closed: the routers count their prefixes themselves.
     let (program, bindings) = (&*policy.program, &network.bind_declarations(&policy.program, None)?);
     decision.collect_preferences(program, bindings);
     let inventory = Inventory::new(network, bindings).map_err(ExportError::UnsupportedNetwork)?;
     let context = Context { program, network, bindings, decision, inventory };
-    let render =
-        |&router| Ok((format!("{}.conf", network.get_router_name(router)), router::render_router(&context, router)?));
+    let render = |&router| {
+        let (text, warnings) = router::render_router(&context, router)?;
+        Ok(((format!("{}.conf", network.get_router_name(router)), text), warnings))
+    };
     let results: Vec<Result<_, Refusal>> = context.inventory.internal_routers.par_iter().map(render).collect();
+    let (files, warnings): (_, Vec<_>) = results.into_iter().collect::<Result<_, _>>().map_err(refuse_policy)?;
     Ok(Export {
-        files: results.into_iter().collect::<Result<_, _>>().map_err(refuse_policy)?,
-        warnings: context.inventory.list_warnings(network),
+        files,
+        warnings: context.inventory.list_warnings(network).into_iter().chain(warnings.concat()).unique().collect(),
     })
 }

@@ -1,5 +1,6 @@
 //! The prefix, AS-path and community lists of one router.
 
+use crate::inventory::Family;
 use crate::regex::render_communities;
 use indexmap::IndexMap;
 use itertools::Itertools;
@@ -18,16 +19,16 @@ impl Lists {
         name
     }
 
-    /// Returns the name of the list. It has the IPv4 ranges.
-    pub(crate) fn define_prefixes(&mut self, list: &PrefixList) -> String {
-        let entries = list.ranges().iter().filter(|range| range.prefix.addr().is_ipv4()).map(|range| {
-            let length = range.prefix.prefix_len();
-            let min = if range.min_length > length { format!(" ge {}", range.min_length) } else { String::new() };
-            let max = if range.max_length > length { format!(" le {}", range.max_length) } else { String::new() };
-            format!("permit {}{min}{max}", range.prefix)
-        });
-        // An empty list would match every prefix.
-        self.define_list("ip prefix-list", entries.unique().pad_using(1, |_| "deny any".to_owned()).collect())
+    /// Returns the name of the list. It has the ranges of `family`, of which there must be some.
+    pub(crate) fn define_prefixes(&mut self, list: &PrefixList, family: Family) -> String {
+        let entries =
+            list.ranges().iter().filter(|range| Family::from_address(range.prefix.addr()) == family).map(|range| {
+                let length = range.prefix.prefix_len();
+                let min = if range.min_length > length { format!(" ge {}", range.min_length) } else { String::new() };
+                let max = if range.max_length > length { format!(" le {}", range.max_length) } else { String::new() };
+                format!("permit {}{min}{max}", range.prefix)
+            });
+        self.define_list(&format!("{} prefix-list", family.get_keyword()), entries.unique().collect())
     }
 
     pub(crate) fn define_paths(&mut self, expressions: &[String]) -> String {

@@ -4,6 +4,7 @@
 //! deferred while a later test can see it, and the nodes in between are copied for each list of deferred changes.
 
 use crate::flowchart::{ACCEPT, Change, Flowchart, Node, NodeId, REJECT, Test};
+use crate::inventory::Family;
 use crate::lists::{Lists, get_size_prefix};
 use itertools::Itertools;
 use metaroute_policy::{Program, Value};
@@ -34,6 +35,7 @@ pub(crate) struct RouteMapWriter<'a> {
     pub lists: &'a mut Lists,
     /// For an outbound route map: the AS that FRR prepends after it.
     pub own_as: Option<Value>,
+    pub family: Family,
 }
 
 impl RouteMapWriter<'_> {
@@ -132,7 +134,8 @@ impl RouteMapWriter<'_> {
     fn render_test(&mut self, test: &Test) -> String {
         match test {
             Test::Prefix(id) => {
-                format!("match ip address prefix-list {}", self.lists.define_prefixes(&self.program.prefix_lists[*id]))
+                let name = self.lists.define_prefixes(&self.program.prefix_lists[*id], self.family);
+                format!("match {} address prefix-list {name}", self.family.get_keyword())
             }
             Test::Path(expressions) => format!("match as-path {}", self.lists.define_paths(expressions)),
             Test::Communities(ranges) => {
@@ -140,12 +143,15 @@ impl RouteMapWriter<'_> {
                 format!("match {size}community {name}")
             }
             Test::Preference(value) => format!("match local-preference {value}"),
+            Test::Med(value) => format!("match metric {value}"),
+            Test::Rpki { is_valid } => format!("match rpki {}", if *is_valid { "valid" } else { "invalid" }),
         }
     }
 
     fn render_change(&mut self, change: &Change) -> Vec<String> {
         vec![match change {
             Change::Normalize => return vec!["set origin igp".to_owned(), "set weight 0".to_owned()],
+            Change::PreferGlobalNextHop => "set ipv6 next-hop prefer-global".to_owned(),
             Change::SetPreference(value) => format!("set local-preference {value}"),
             Change::SetMed(value) => format!("set metric {value}"),
             Change::AddMed(value) => format!("set metric +{value}"),
@@ -158,6 +164,10 @@ impl RouteMapWriter<'_> {
                 let (size, name) = self.lists.define_communities(ranges);
                 format!("set {size}comm-list {name} delete")
             }
+            Change::Discard if self.family == Family::Ipv4 => {
+                format!("set ip next-hop {}", self.family.get_discard_address())
+            }
+            Change::Discard => format!("set ipv6 next-hop global {}", self.family.get_discard_address()),
             Change::ClearCommunities => {
                 return vec!["set community none".to_owned(), "set large-community none".to_owned()];
             }

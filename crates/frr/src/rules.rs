@@ -1,82 +1,138 @@
-//! Evaluates the rules of a policy for the attributes of one session. What remains is a flowchart.
+//! Evaluates the rules of a policy for the attributes of one session or router. What remains is a flowchart.
 
 use crate::decision::MED_SCALE;
 use crate::flowchart::{ACCEPT, Change, Flowchart, Node, NodeId, REJECT, Test};
+use crate::inventory::Family;
 use crate::regex::{render_longer_path, render_range};
-use crate::{Context, Refusal, refuse};
+use crate::{Context, Refusal, UPSTREAM_COMMUNITY, refuse};
 use itertools::Itertools;
-use metaroute_network::{ArcContext, ArcId};
+use metaroute_network::{ArcContext, ArcId, OriginContext, RouterId};
 use metaroute_policy::{
-    ABSENT, ANNOUNCED, Action, BgpAttribute, CommunityRange, Comparison, ComponentId, Condition, Diagnostic, Direction,
-    INSIDE, LinkRole, MemberPattern, Operand, Operation, STAGE, Span, Value,
+    ABSENT, ANNOUNCED, Action, AttributeId, BgpAttribute, CommunityRange, Comparison, ComponentId, Condition,
+    Diagnostic, Direction, INSIDE, LinkRole, MemberPattern, Operand, Operation, PrefixListId, STAGE, Source, Span,
+    Value,
 };
 
 /// The longest AS path that a condition can name, which is the limit of a repetition in a regular expression.
 const MAX_TESTED_LENGTH: Value = 255;
 
-/// Returns the flowchart of `arc`, whose sender or receiver is external, and its first node.
-pub(crate) fn build_flowchart(
-    context: &Context,
-    arc: ArcId,
-    direction: Direction,
-) -> Result<(Flowchart, NodeId), Refusal> {
-    let (program, decision) = (context.program, &context.decision);
-    let mut builder = Builder { context, arc, direction, chart: Flowchart::new() };
-    let mut next = ACCEPT;
-    for &(id, attribute) in decision.attributes.iter().rev() {
-        next = builder.add_action(&program.components[id].extend, attribute, next)?;
+/// FRR compares a MED only for equality, so a comparison with this bound takes as many entries.
+const MAX_TESTED_MED: Value = 1000;
+
+/// The routes that a flowchart is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Subject {
+    /// Those that cross an arc whose sender or receiver is external.
+    Session(ArcId, Direction),
+    /// Those that a router has selected.
+    Selected(RouterId),
+}
+
+pub(crate) struct Builder<'a> {
+    context: &'a Context<'a>,
+    pub subject: Subject,
+    pub family: Family,
+    pub chart: Flowchart,
+    /// The attribute of the one `advertise` rule that counts as suppressing its prefixes.
+    suppression: Option<AttributeId>,
+}
+
+fn create_upstream_community() -> CommunityRange {
+    CommunityRange::parse_community(UPSTREAM_COMMUNITY).expect("the constant is a community")
+}
+
+impl<'a> Builder<'a> {
+    pub(crate) fn new(context: &'a Context<'a>, subject: Subject, family: Family) -> Self {
+        Self { context, subject, family, chart: Flowchart::new(), suppression: None }
     }
-    for denial in program.denials.iter().rev() {
-        next = builder.add_condition(&denial.condition, denial.span, [REJECT, next])?;
+
+    fn is_received(&self) -> bool {
+        matches!(self.subject, Subject::Session(_, Direction::Receive))
     }
-    if direction == Direction::Receive {
-        next = builder.chart.add_change(Change::Normalize, next);
-        if let Some(preference) = builder.find_announced_preference()? {
-            next = builder.chart.add_change(Change::SetPreference(preference), next);
+
+    /// Adds the `receive` or `send` rules of the session, and returns their first node.
+    pub(crate) fn add_session_rules(&mut self) -> Result<NodeId, Refusal> {
+        let Context { program, decision, .. } = self.context;
+        let mut next = ACCEPT;
+        if let Some(id) = decision.upstream_flag {
+            next = if self.is_received() { self.add_action(&program.components[id].extend, id, next)? } else { next };
+            next = self.chart.add_change(Change::RemoveCommunities(vec![create_upstream_community()]), next);
         }
+        for &(id, _) in decision.attributes.iter().rev() {
+            next = self.add_action(&program.components[id].extend, id, next)?;
+        }
+        for denial in program.denials.iter().rev() {
+            next = self.add_condition(&denial.condition, denial.span, [REJECT, next])?;
+        }
+        if !self.is_received() {
+            return Ok(next);
+        }
+        let can_keep_med = self.can_avoid_change(next, |change| matches!(change, Change::SetMed(_)));
+        if self.can_avoid_change(next, |change| matches!(change, Change::SetPreference(_)))
+            && let Some(preference) = self.find_announced_preference()?
+        {
+            next = self.chart.add_change(Change::SetPreference(preference), next);
+        }
+        next = self.chart.add_change(Change::Normalize, next);
         match decision.find_component(BgpAttribute::Med) {
-            None => next = builder.chart.add_change(Change::SetMed(0), next),
-            Some(id) if decision.counts_reflections && can_keep_med(&builder.chart, next) => {
+            None => Ok(self.chart.add_change(Change::SetMed(0), next)),
+            Some(id) if decision.counts_reflections && can_keep_med => {
                 let message = "FRR cannot express `fewest_reflections` after a MED that a neighbor chooses";
                 let diagnostic = Diagnostic::error(program.components[id].span, message)
                     .with_note("the MED is the only attribute that can also carry the number of reflections");
-                return Err(diagnostic.with_help("set it in `receive` for every route, or remove it").into());
+                Err(diagnostic.with_help("set it in `receive` for every route, or remove it").into())
             }
-            Some(_) => {}
+            Some(_) => Ok(next),
         }
     }
-    Ok((builder.chart, next))
-}
 
-/// Whether some path from `start` accepts a route without setting its MED.
-fn can_keep_med(chart: &Flowchart, start: NodeId) -> bool {
-    let mut results = Vec::new();
-    for node in &chart.nodes {
-        results.push(match *node {
-            Node::Reject | Node::Change { change: Change::SetMed(_), .. } => false,
-            Node::Accept => true,
-            Node::Test { then, otherwise, .. } => results[then] || results[otherwise],
-            Node::Change { next, .. } => results[next],
-        });
+    /// Returns the node that continues at `then` if the route test at `index` holds, and otherwise at `otherwise`.
+    pub(crate) fn add_route_test(&mut self, index: usize, then: NodeId, otherwise: NodeId) -> Result<NodeId, Refusal> {
+        let mut rules = self.context.program.route_tests.get(index).into_iter().flatten();
+        rules.try_rfold(otherwise, |next, rule| self.add_condition(&rule.condition, rule.span, [then, next]))
     }
-    results[start]
-}
 
-struct Builder<'a> {
-    context: &'a Context<'a>,
-    arc: ArcId,
-    direction: Direction,
-    chart: Flowchart,
-}
+    /// Returns the node that continues at `then` with the routes that the `advertise` rule of attribute `id` can suppress, and
+    /// rejects the others.
+    pub(crate) fn add_suppression_test(&mut self, id: AttributeId, then: NodeId) -> Result<NodeId, Refusal> {
+        let program = self.context.program;
+        let denial = program.denials.iter().find(|denial| denial.span == program.attributes[id].span);
+        self.suppression = Some(id);
+        let node =
+            denial.map_or(Ok(REJECT), |denial| self.add_condition(&denial.condition, denial.span, [then, REJECT]));
+        self.suppression = None;
+        node
+    }
 
-impl Builder<'_> {
+    /// Whether some path from `start` accepts a route without a change that satisfies `is_match`.
+    fn can_avoid_change(&self, start: NodeId, is_match: impl Fn(&Change) -> bool) -> bool {
+        let mut results = Vec::new();
+        for node in &self.chart.nodes {
+            results.push(match *node {
+                Node::Reject => false,
+                Node::Accept => true,
+                Node::Test { then, otherwise, .. } => results[then] || results[otherwise],
+                Node::Change { ref change, next } => !is_match(change) && results[next],
+            });
+        }
+        results[start]
+    }
+
     fn read(&self, operand: Operand) -> Value {
         let Context { program, network, bindings, .. } = *self.context;
-        // With this role, `within` keeps the MED.
-        if program.find_overlay().is_some_and(|(_, id)| operand == Operand::Link(id)) {
-            return LinkRole::Unused as Value;
+        match (self.subject, operand) {
+            (_, Operand::Neighbor(id)) if self.suppression == Some(id) => 1,
+            // With this role, `within` keeps the MED.
+            (_, Operand::Link(id)) if program.find_overlay().is_some_and(|(_, role)| id == role) => {
+                LinkRole::Unused as Value
+            }
+            (Subject::Session(arc, _), _) => {
+                operand.evaluate(&ArcContext { program, network, bindings, arc, prefix: Default::default() })
+            }
+            (Subject::Selected(router), _) => {
+                operand.evaluate(&OriginContext::for_router(program, bindings, router, Default::default()))
+            }
         }
-        operand.evaluate(&ArcContext { program, network, bindings, arc: self.arc, prefix: Default::default() })
     }
 
     /// Returns the preference that a route has before `receive`, if the policy has that component.
@@ -88,13 +144,11 @@ impl Builder<'_> {
         }
     }
 
-    /// Returns the node that runs `action` on `attribute`, and then continues at `next`.
-    fn add_action(&mut self, action: &Action, attribute: BgpAttribute, next: NodeId) -> Result<NodeId, Refusal> {
+    /// Returns the node that runs `action` on the component `id`, and then continues at `next`.
+    fn add_action(&mut self, action: &Action, id: ComponentId, next: NodeId) -> Result<NodeId, Refusal> {
         match action {
             Action::If { branches, otherwise } => {
-                let span = self.context.program.components
-                    [self.context.decision.find_component(attribute).expect("it is bound")]
-                .span;
+                let span = self.context.program.components[id].span;
                 // A branch that this session cannot take may be inexpressible.
                 let (mut open_branches, mut last) = (Vec::new(), &**otherwise);
                 for (condition, action) in branches.iter() {
@@ -107,21 +161,28 @@ impl Builder<'_> {
                         _ => open_branches.push((condition, action)),
                     }
                 }
-                let last = self.add_action(last, attribute, next)?;
+                let last = self.add_action(last, id, next)?;
                 open_branches.into_iter().try_rfold(last, |otherwise, (condition, action)| {
-                    let then = self.add_action(action, attribute, next)?;
+                    let then = self.add_action(action, id, next)?;
                     self.add_condition(condition, span, [then, otherwise])
                 })
             }
             Action::Match { operand, arms, default } => {
                 let subject = self.read(*operand);
                 let arm = arms.iter().find(|(value, _)| *value == subject).map(|(_, arm)| arm);
-                self.add_action(arm.or(default.as_deref()).expect("a match is exhaustive"), attribute, next)
+                self.add_action(arm.or(default.as_deref()).expect("a match is exhaustive"), id, next)
             }
-            Action::Steps(steps) => steps.iter().try_rfold(next, |next, step| self.add_action(step, attribute, next)),
+            Action::Steps(steps) => steps.iter().try_rfold(next, |next, step| self.add_action(step, id, next)),
             Action::Apply(Operation::Prohibit, _) => Ok(REJECT),
             Action::Apply(operation, span) => {
-                let changes = self.convert_operation(operation, attribute, *span)?;
+                let changes = match self.context.decision.find_attribute(id) {
+                    Some(attribute) => self.convert_operation(operation, attribute, *span)?,
+                    // The component is the upstream flag.
+                    None if matches!(operation, Operation::SetMembers(members) if !members.is_empty()) => {
+                        vec![Change::InsertCommunity(create_upstream_community())]
+                    }
+                    None => Vec::new(),
+                };
                 Ok(changes.into_iter().rfold(next, |next, change| self.chart.add_change(change, next)))
             }
         }
@@ -133,7 +194,7 @@ impl Builder<'_> {
         attribute: BgpAttribute,
         span: Span,
     ) -> Result<Vec<Change>, Refusal> {
-        let is_received = self.direction == Direction::Receive;
+        let is_received = self.is_received();
         let read_number = |operand: Operand, scale: Value| match self.read(operand).checked_mul(scale) {
             Some(value) if value <= u32::MAX.into() => Ok(value),
             _ => refuse(span, &format!("a value that is absent or above {}", Value::from(u32::MAX) / scale)),
@@ -190,11 +251,25 @@ impl Builder<'_> {
             }
             Condition::In(operand, ref values) => select(values.contains(&self.read(operand))),
             Condition::PrefixIn(list) if !self.context.program.prefix_lists[list].is_vrp_table() => {
-                Ok(self.chart.add_test(Test::Prefix(list), then, otherwise))
+                Ok(self.add_prefix_test(list, targets))
             }
-            Condition::PrefixIn(_) | Condition::Authorizes(..) => refuse(span, "a condition on an RPKI export"),
+            Condition::PrefixIn(table) | Condition::Authorizes(table, _) if Some(table) != decision.vrp_table => {
+                refuse(span, "a second RPKI export")
+            }
+            // A router without a cache finds no route valid and none invalid.
+            Condition::PrefixIn(_) => {
+                let not_valid = self.chart.add_test(Test::Rpki { is_valid: false }, then, otherwise);
+                Ok(self.chart.add_test(Test::Rpki { is_valid: true }, then, not_valid))
+            }
+            Condition::Authorizes(_, Source::Route(id)) if self.find_path_anchors(id) == Some(["_", "$"]) => {
+                // FRR validates an empty path with the own AS.
+                let valid =
+                    if self.is_received() { then } else { self.add_length_test(Comparison::Greater, 0, targets) };
+                Ok(self.chart.add_test(Test::Rpki { is_valid: true }, valid, otherwise))
+            }
+            Condition::Authorizes(..) => refuse(span, "origin validation of anything but the last AS of the path"),
             Condition::RouteCompare(id, comparison, operand) => {
-                let (bound, is_received) = (self.read(operand), self.direction == Direction::Receive);
+                let (bound, is_received) = (self.read(operand), self.is_received());
                 match decision.find_attribute(id) {
                     None if id == STAGE => {
                         select(comparison.evaluate(if is_received { ANNOUNCED } else { INSIDE }, bound))
@@ -207,6 +282,9 @@ impl Builder<'_> {
                         Ok(values
                             .rfold(otherwise, |next, &value| self.chart.add_test(Test::Preference(value), then, next)))
                     }
+                    Some(BgpAttribute::Med) if decision.can_test_med(is_received) && bound != ABSENT => {
+                        self.add_med_test(comparison, bound, span, targets)
+                    }
                     Some(BgpAttribute::Path) if bound <= MAX_TESTED_LENGTH => {
                         Ok(self.add_length_test(comparison, bound, targets))
                     }
@@ -217,8 +295,8 @@ impl Builder<'_> {
                 }
             }
             Condition::RouteHas(_, operand) if self.read(operand) == ABSENT => select(false),
-            Condition::RouteHas(id, _) if self.context.program.components[id].name == "hierarchy class" => {
-                refuse(span, "a `hierarchy` whose `receive` can leave the bands")
+            Condition::RouteHas(id, _) if decision.upstream_flag == Some(id) => {
+                Ok(self.chart.add_test(Test::Communities(vec![create_upstream_community()]), then, otherwise))
             }
             Condition::RouteHas(id, operand) if decision.find_attribute(id) == Some(BgpAttribute::Communities) => {
                 let test = self.read_community(operand).map(|community| Test::Communities(vec![community]));
@@ -252,6 +330,47 @@ impl Builder<'_> {
         })
     }
 
+    fn add_prefix_test(&mut self, list: PrefixListId, [then, otherwise]: [NodeId; 2]) -> NodeId {
+        let ranges = self.context.program.prefix_lists[list].ranges();
+        match ranges.iter().find(|range| Family::from_address(range.prefix.addr()) == self.family) {
+            None => otherwise,
+            Some(range) if range.min_length == 0 && range.max_length == range.prefix.max_prefix_len() => then,
+            Some(_) => self.chart.add_test(Test::Prefix(list), then, otherwise),
+        }
+    }
+
+    fn add_med_test(
+        &mut self,
+        comparison: Comparison,
+        bound: Value,
+        span: Span,
+        targets: [NodeId; 2],
+    ) -> Result<NodeId, Refusal> {
+        let [smaller, equal, larger] = [0, 1, 2].map(|value| targets[usize::from(!comparison.evaluate(value, 1))]);
+        if smaller != larger && bound > MAX_TESTED_MED {
+            return refuse(
+                span,
+                &format!("an ordering of the MED with a bound above {MAX_TESTED_MED}, because it tests only equality"),
+            );
+        }
+        let not_smaller =
+            if bound <= u32::MAX.into() { self.chart.add_test(Test::Med(bound), equal, larger) } else { larger };
+        let smaller_values = 0..if smaller == larger { 0 } else { bound };
+        Ok(smaller_values.rfold(not_smaller, |next, value| self.chart.add_test(Test::Med(value), smaller, next)))
+    }
+
+    /// Returns what precedes and follows an AS in the regular expression that tests the component `id`, if that is the AS path
+    /// or the generated set that has one of its ends.
+    fn find_path_anchors(&self, id: ComponentId) -> Option<[&'static str; 2]> {
+        let (components, decision) = (&self.context.program.components, &self.context.decision);
+        match components[id].name.strip_prefix(&components[decision.find_component(BgpAttribute::Path)?].name)? {
+            "" => Some(["_", "_"]),
+            " first" => Some(["^", "_"]),
+            " last" => Some(["_", "$"]),
+            _ => None,
+        }
+    }
+
     fn add_length_test(&mut self, comparison: Comparison, bound: Value, [then, otherwise]: [NodeId; 2]) -> NodeId {
         let [shorter, equal, longer] =
             [0, 1, 2].map(|length| if comparison.evaluate(length, 1) { then } else { otherwise });
@@ -265,7 +384,6 @@ impl Builder<'_> {
         }
     }
 
-    /// `id` is the AS path, or the generated set that has one of its ends.
     fn add_path_test(
         &mut self,
         id: ComponentId,
@@ -273,13 +391,8 @@ impl Builder<'_> {
         span: Span,
         targets: [NodeId; 2],
     ) -> Result<NodeId, Refusal> {
-        let (components, decision) = (&self.context.program.components, &self.context.decision);
-        let path = &components[decision.find_component(BgpAttribute::Path).expect("the order has a path")];
-        let [start, end] = match components[id].name.strip_prefix(&path.name) {
-            Some("") => ["_", "_"],
-            Some(" first") => ["^", "_"],
-            Some(" last") => ["_", "$"],
-            _ => return refuse(span, &format!("a condition on `route.{}`", components[id].name)),
+        let Some([start, end]) = self.find_path_anchors(id) else {
+            return refuse(span, &format!("a condition on `route.{}`", self.context.program.components[id].name));
         };
         let ranges = ranges
             .iter()

@@ -94,6 +94,11 @@ fn parse_address(text: &str) -> Option<IpAddr> {
     text.parse::<IpAddr>().ok().filter(|address| !address.is_unspecified()).map(|address| address.to_canonical())
 }
 
+/// Leaves out the community that `export frr` adds for its own use.
+fn join_communities(communities: impl Iterator<Item = String>) -> String {
+    communities.filter(|text| text != metaroute_frr::UPSTREAM_COMMUNITY).sorted().join(" ")
+}
+
 impl JsonPath<'_> {
     fn is_best(&self) -> bool {
         matches!(self.bestpath, Some(JsonBest::Brief(true) | JsonBest::Detailed { overall: true }))
@@ -116,7 +121,7 @@ impl JsonPath<'_> {
             next_hop: next_hop.and_then(parse_address),
             preference: self.loc_prf.unwrap_or(u64::MAX),
             as_path: self.path.or(detailed_path.filter(|&text| text != "Local")).unwrap_or_default().to_owned(),
-            communities: detailed_path.map(|_| communities.sorted().join(" ")),
+            communities: detailed_path.map(|_| join_communities(communities)),
         }
     }
 }
@@ -213,6 +218,6 @@ fn convert_mrt_route(DumpedRoute { peer, attributes, .. }: DumpedRoute) -> Dumpe
         next_hop: next_hop.map(|address| address.to_canonical()),
         preference: attributes.local_preference().map_or(DEFAULT_PREFERENCE, u64::from),
         as_path: find_path(&attributes).iter().join(""),
-        communities: Some(attributes.iter_communities().filter_map(format_community).sorted().join(" ")),
+        communities: Some(join_communities(attributes.iter_communities().filter_map(format_community))),
     }
 }

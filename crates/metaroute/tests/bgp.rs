@@ -338,6 +338,13 @@ fn never_holds_for_a_range_within_a_denied_one() {
 }
 
 #[test]
+fn never_send_fails_for_a_prefix_that_a_rule_withholds_for_the_time_being() {
+    let rule = "advertise 203.0.113.0/24 at true unless 198.51.100.0/24";
+    let results = check_never_lines(rule, "never send prefix in [203.0.113.0/24 exact]", 1);
+    assert_eq!(results[0]["violation_count"], 2, "{results}");
+}
+
+#[test]
 fn never_is_proved_again_after_an_edit_of_a_prefix_list() {
     let directory = copy_example("external-neighbors", "", str::to_owned);
     let base = directory.path().join("policy.mr");

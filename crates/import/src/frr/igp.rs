@@ -168,7 +168,7 @@ fn read_isis<'a>(configuration: &'a Configuration<'a>, interface: &mut Interface
     Some(())
 }
 
-/// Returns the two ends of each link: interfaces in one subnet, or else those whose descriptions name each other's router.
+/// Returns the two ends of each link: interfaces in one subnet, or else those whose descriptions or names have each other's router.
 pub(super) fn pair_interfaces<'a>(routers: &[Router], interfaces: &'a [Interface<'a>]) -> Vec<[&'a Interface<'a>; 2]> {
     let active = interfaces.iter().enumerate().filter(|(_, interface)| !interface.is_passive);
     let subnets = active.clone().flat_map(|(index, interface)| {
@@ -216,8 +216,7 @@ pub(super) fn pair_interfaces<'a>(routers: &[Router], interfaces: &'a [Interface
     );
     for (index, interface) in active {
         if !paired.contains(&index) {
-            let reason =
-                "no other router has an interface in its area and its subnet, or whose description names this router";
+            let reason = "no other router has an interface in its area and its subnet, or whose description or name has this router";
             routers[interface.router].configuration.blocks[&Block::Interface(interface.name)][0]
                 .mark(Status::Omitted(reason));
         } else if main_area.is_some_and(|(area, _)| *area != interface.area) {
@@ -230,7 +229,9 @@ pub(super) fn pair_interfaces<'a>(routers: &[Router], interfaces: &'a [Interface
 }
 
 impl Interface<'_> {
+    /// Yields the words of the description, and the ends of the name, such as `core-1` and `1` of `to-core-1`.
     fn list_description_words(&self) -> impl Iterator<Item = &str> {
-        self.description.iter().flat_map(|word| word.split([':', ',', '(', ')', '[', ']', '"']))
+        let endings = self.name.match_indices(['-', '_']).map(|(index, _)| &self.name[index + 1..]);
+        self.description.iter().flat_map(|word| word.split([':', ',', '(', ')', '[', ']', '"'])).chain(endings)
     }
 }

@@ -34,6 +34,8 @@ use terms::TooLarge;
 /// The AS of a neighbor with `remote-as external` (RFC 6793).
 const UNKNOWN_AS: u32 = 23_456;
 
+/// The `maximum-paths` of a default build of FRR.
+const DEFAULT_PATH_COUNT: u32 = 64;
 /// The files that are read in the directory of one router.
 const DAEMON_FILES: [&str; 7] =
     ["frr.conf", "zebra.conf", "staticd.conf", "ospfd.conf", "ospf6d.conf", "isisd.conf", "bgpd.conf"];
@@ -75,7 +77,7 @@ pub fn import_configurations(directory: &Path, vrps: Option<&Path>) -> Result<Im
         .iter()
         .flat_map(|router| router.configuration.statements)
         .for_each(|statement| statement.record_status(&mut assumptions));
-    let reason = "it compares no origin code, breaks ties by name, and forwards on one path";
+    let reason = "it compares no origin code, breaks ties by name, and forwards on one link unless it has `multipath`";
     assumptions.record_value("approximated", reason, "file policy.mr".to_owned(), "");
     Ok(ImportedNetwork { format: Format::Frr, files, policy_files, region_count: 1, assumptions })
 }
@@ -175,6 +177,33 @@ fn read_remote_as(configuration: &Configuration, neighbor: &Neighbor, own_asn: u
     remote_as
 }
 
+/// Returns the `max` of `multipath` if every BGP router uses that many of the routes that tie, whatever their AS paths, and otherwise 1.
+fn read_max_path_count(routers: &[Router], families: &[Family]) -> u32 {
+    const RELAXATION: [&str; 4] = ["bgp", "bestpath", "as-path", "multipath-relax"];
+    const COMMANDS: [&[&str]; 2] = [&["maximum-paths"], &["maximum-paths", "ibgp"]];
+    let speakers =
+        routers.iter().map(|router| &router.configuration).filter(|configuration| configuration.bgp.is_some());
+    let counts = itertools::iproduct!(speakers.clone(), families, COMMANDS).map(|(configuration, &family, command)| {
+        let count = configuration.find_argument(Block::Bgp(family), command).unwrap_or(DEFAULT_PATH_COUNT);
+        if configuration.find_flag(&RELAXATION) == Some(true) { count } else { 1 }
+    });
+    let count = counts.collect_vec().into_iter().all_equal_value().unwrap_or(1);
+    for statement in
+        speakers.flat_map(|configuration| configuration.statements).filter(|own| matches!(own.block, Block::Bgp(_)))
+    {
+        match statement.words[..] {
+            ["maximum-paths", "1"] | ["maximum-paths", "ibgp", "1"] if count == 1 => statement.mark(Status::Imported),
+            ["maximum-paths", ..] | ["bgp", "bestpath", "as-path", "multipath-relax"] if count == 1 => {
+                statement.mark(Status::Omitted(
+                    "`multipath` needs `multipath-relax` and one `maximum-paths` on all routers",
+                ));
+            }
+            _ => {}
+        }
+    }
+    count
+}
+
 fn convert_routers(
     asn: u32,
     routers: &[Router],
@@ -204,15 +233,12 @@ fn convert_routers(
             sessions.push(reader.read_session(index, neighbor, *remote_as)?);
         }
         own_routes.push(originations::list_own_routes(configuration, route_maps));
-        for family in Family::ALL {
-            configuration.find_value(Block::Bgp(family), |words| {
-                matches!(words, ["maximum-paths", "1"] | ["maximum-paths", "ibgp", "1"]).then_some(())
-            });
-        }
     }
     let own_families = own_routes.iter().flat_map(|routes| routes.keys().map(|&prefix| Family::from_prefix(prefix)));
     let families =
         sessions.iter().flat_map(|session| session.families.iter().copied()).chain(own_families).unique().collect_vec();
     let (links, overlay) = (igp::pair_interfaces(routers, &interfaces), peerings.build_overlay(routers, &families));
-    Ok(writer::Model { asn, default_preference, routers, links, sessions, own_routes, overlay, shared }.format_files())
+    let max_path_count = read_max_path_count(routers, &families);
+    Ok(writer::Model { max_path_count, asn, default_preference, routers, links, sessions, own_routes, overlay, shared }
+        .format_files())
 }

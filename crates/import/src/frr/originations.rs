@@ -1,4 +1,4 @@
-//! The own routes of a router: `network` and `redistribute`.
+//! The own routes of a router: `network`, `aggregate-address` and `redistribute`.
 
 use super::communities::{Pattern, subtract_patterns};
 use super::condition::Condition;
@@ -15,6 +15,7 @@ use std::net::Ipv4Addr;
 pub(super) struct OwnRoute {
     pub preference: u32,
     pub communities: Vec<Pattern>,
+    pub is_aggregate: bool,
 }
 
 /// A static or connected route.
@@ -67,8 +68,10 @@ pub(super) fn list_own_routes<'a>(
     let by_prefix = local_routes.iter().into_group_map_by(|route| route.prefix);
     let mut routes = BTreeMap::new();
     let statements = Family::ALL.into_iter().flat_map(|family| configuration.list_statements(Block::Bgp(family)));
-    // FRR prefers the route of a `network`.
-    for statement in statements.sorted_by_key(|statement| statement.words[0] != "network") {
+    // FRR prefers the route of a `network`, and either unconditional route makes an aggregate irrelevant.
+    for statement in
+        statements.sorted_by_key(|statement| (statement.words[0] != "network", statement.words[0] != "redistribute"))
+    {
         let (candidates, options) = match statement.words[..] {
             ["network", ref words @ ..] if let Some((prefix, options)) = parse_prefix(words) => {
                 if configuration.checks_networks && !by_prefix.contains_key(&prefix) {
@@ -77,6 +80,9 @@ pub(super) fn list_own_routes<'a>(
                     ));
                     continue;
                 }
+                (vec![(prefix, 0)], options)
+            }
+            ["aggregate-address", ref words @ ..] if let Some((prefix, options)) = parse_prefix(words) => {
                 (vec![(prefix, 0)], options)
             }
             ["redistribute", protocol @ ("static" | "connected"), ref options @ ..] => {
@@ -135,7 +141,11 @@ fn create_route(changes: &[Change], statement: &Statement) -> OwnRoute {
         _ => communities,
     });
     let preference = find_preference(changes).expect("the first changes set the preference");
-    OwnRoute { preference, communities: communities.into_iter().sorted().dedup().collect() }
+    OwnRoute {
+        is_aggregate: statement.words[0] == "aggregate-address",
+        preference,
+        communities: communities.into_iter().sorted().dedup().collect(),
+    }
 }
 
 /// Returns whether `route_map` permits the own route with a prefix and a tag, and appends what it sets to `changes`.
@@ -148,7 +158,7 @@ fn run_route_map(route_map: &RouteMap, route @ (prefix, tag): (IpNet, u32), chan
                 Match::Path(_, matches_empty) => matches_empty,
                 Match::Communities(ref list, _) => return Some(test_communities(list, changes)),
                 Match::Tag(value) => value == tag,
-                Match::Preference(_) | Match::Med(_) | Match::Unsupported => return None,
+                Match::Preference(_) | Match::Med(..) | Match::Unsupported => return None,
             }))
         });
         index += 1;

@@ -17,7 +17,8 @@ pub(super) enum Match {
     /// With its condition on a route that no earlier entry has changed.
     Communities(CommunityList, Condition),
     Preference(u32),
-    Med(u32),
+    /// With whether a selected route keeps its MED in the model.
+    Med(u32, bool),
     Tag(u32),
     Unsupported,
 }
@@ -84,7 +85,7 @@ impl Match {
             }
             (Self::Path(..), Change::Prepend(..))
             | (Self::Preference(_), Change::SetPreference(_))
-            | (Self::Med(_), Change::SetMed(_) | Change::AddMed(_)) => true,
+            | (Self::Med(..), Change::SetMed(_) | Change::AddMed(_)) => true,
             _ => false,
         }
     }
@@ -128,6 +129,7 @@ pub(super) fn format_term(changes: &[Change]) -> Option<String> {
 pub(super) struct RouteMaps<'a> {
     pub lists: Lists<'a>,
     default_preference: u32,
+    compares_all_meds: bool,
     /// By name and sequence number.
     blocks: HashMap<&'a str, BTreeMap<u32, &'a [&'a Statement<'a>]>>,
     /// `None` while the route map is being read.
@@ -142,7 +144,14 @@ impl<'a> RouteMaps<'a> {
                 blocks.entry(name).or_default().insert(sequence, &statements[..]);
             }
         }
-        Self { lists, default_preference: configuration.default_preference, blocks, cache: RefCell::default() }
+        let compares_all_meds = configuration.find_flag(&["bgp", "always-compare-med"]) == Some(true);
+        Self {
+            lists,
+            default_preference: configuration.default_preference,
+            compares_all_meds,
+            blocks,
+            cache: RefCell::default(),
+        }
     }
 
     /// Returns the route map that `user` names. An undefined one has no entries, so it denies every route.
@@ -214,7 +223,7 @@ impl<'a> RouteMaps<'a> {
                     }
                     deletions.push(Change::Remove(patterns, text));
                 }
-                ["set", "origin", "igp"] | ["set", "ipv6", "next-hop", "prefer-global"] => statement.mark(NO_EFFECT),
+                ["set", "origin", "igp"] => statement.mark(NO_EFFECT),
                 ["set", ref words @ ..] => match parse_changes(words) {
                     Some(changes) if words.contains(&"no-advertise") => {
                         statement.mark(Status::Approximated(
@@ -274,7 +283,7 @@ impl<'a> RouteMaps<'a> {
                 }
                 Match::Preference(value.parse().ok()?)
             }
-            ["metric", value] => Match::Med(value.parse().ok()?),
+            ["metric", value] => Match::Med(value.parse().ok()?, self.compares_all_meds),
             ["tag", value] => Match::Tag(value.parse().ok()?),
             _ => return None,
         })

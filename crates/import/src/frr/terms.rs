@@ -202,9 +202,11 @@ impl<'a> Converter<'a, '_> {
                 None if is_received => return None,
                 None => Condition::new(format!("route.preference == {value}")),
             },
-            Match::Med(value) => match find_med(changes) {
+            Match::Med(value, is_kept) => match find_med(changes) {
                 (Some(base), sum) => Condition::Constant(base.saturating_add(sum) == value),
-                (None, _) if !is_received => return None,
+                // An outbound `set metric +N` starts from 0.
+                (None, sum) if !is_received && is_changed => Condition::Constant(sum == value),
+                (None, _) if !is_received && !is_kept => return None,
                 (None, sum) => value
                     .checked_sub(sum)
                     .map_or(Condition::Constant(false), |value| Condition::new(format!("route.med == {value}"))),

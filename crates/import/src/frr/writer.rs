@@ -23,6 +23,7 @@ const POLICY_COLUMNS: [&str; 2] = ["import_policy", "export_policy"];
 pub(super) struct Model<'a> {
     pub asn: u32,
     pub default_preference: u32,
+    pub max_path_count: u32,
     pub routers: &'a [Router<'a>],
     pub links: Vec<[&'a Interface<'a>; 2]>,
     pub sessions: Vec<Session<'a>>,
@@ -208,7 +209,7 @@ impl Model<'_> {
         let Self { asn, default_preference, overlay, .. } = self;
         let max_metric = self.links.iter().flatten().map(|end| end.cost).fold(u16::MAX.into(), u32::max);
         let mut attributes = vec!["router.asn: 1..4_294_967_295".to_owned(), format!("link.metric: 1..{max_metric}")];
-        let mut denials = vec![
+        let mut rules = vec![
             format!("deny receive route.path has {asn}"),
             "deny send route.communities has 65535:65281..65283  # no-export, no-advertise, local-AS".to_owned(),
         ];
@@ -238,7 +239,11 @@ impl Model<'_> {
         });
         if !self.sessions.is_empty() {
             attributes.push("link.family: optional enum(ipv4, ipv6, both)".to_owned());
-            denials.extend(["receive", "send"].map(|direction| format!("deny {direction} is_other_family")));
+            rules.extend(["receive", "send"].map(|direction| format!("deny {direction} is_other_family")));
+        }
+        for (router, routes) in self.routers.iter().zip(&self.own_routes) {
+            let aggregates = routes.iter().filter(|(_, route)| route.is_aggregate).map(|(prefix, _)| prefix);
+            rules.extend(aggregates.map(|prefix| format!("aggregate {prefix} at router.name == \"{}\"", router.name)));
         }
         let own_preference = self.find_common_preference().map_or_else(
             || {
@@ -272,6 +277,12 @@ impl Model<'_> {
             _ if overlay.has_reflectors => ", prefer = fewest_reflections",
             _ => "",
         };
+        let decision = format!("overlay(lex(preference, path, {ranked_med}, communities), over = igp{arguments})");
+        let decision = if self.max_path_count > 1 {
+            format!("multipath({decision}, max = {})", self.max_path_count)
+        } else {
+            decision
+        };
         let family_test = "\nlet is_other_family = link.family == ipv4 and prefix in [::/0 orlonger] or link.family == ipv6 and prefix in [0.0.0.0/0 orlonger]";
         format!(
             "# The BGP policy of AS {asn}, imported from FRR. assumptions.csv lists what is left out or approximated.
@@ -291,13 +302,13 @@ let igp = distance(max = 4_000_000_000) {{ originate 0  extend add link.metric }
 
 let send_terms = {sent}
 
-let decision = overlay(lex(preference, path, {ranked_med}, communities), over = igp{arguments}){family_test}
+let decision = {decision}{family_test}
 
 policy as{asn} = filter(route_map(decision, receive = receive_terms, send = send_terms)) {{
-{denials}}}
+{rules}}}
 ",
             attributes = attributes.iter().map(|attribute| format!("attribute {attribute}\n")).join(""),
-            denials = denials.iter().map(|denial| format!("  {denial}\n")).join(""),
+            rules = rules.iter().map(|rule| format!("  {rule}\n")).join(""),
             family_test = if self.sessions.is_empty() { "" } else { family_test },
         )
     }

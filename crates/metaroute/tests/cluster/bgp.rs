@@ -116,6 +116,29 @@ fn never_line_may_name_a_list_that_its_change_adds() {
 }
 
 #[test]
+fn never_line_that_rests_on_an_rpki_entry_follows_each_refresh() {
+    let (example, network) = (get_repository_path("examples/external-neighbors"), TempDir::new().unwrap());
+    let files = metaroute_network::NetworkFiles::read(&example).unwrap();
+    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
+    let (sources, text) = (TempDir::new().unwrap(), fs::read_to_string(example.join("policy.mr")).unwrap());
+    let rule = r#"deny receive rpki_invalid("vrps.csv", route.path last) deny receive"#;
+    let policy = write_file(&sources, "edge.mr", text.replacen("deny receive", rule, 1));
+    let write_entry =
+        |entry| write_file(&sources, "vrps.csv", format!("ASN,IP Prefix,Max Length\nAS1,1.0.0.0/8,8\n{entry}\n"));
+    write_entry("AS7,11.0.0.0/8,24");
+    let cluster = TestCluster::start_with_policy(network, &policy, 1);
+    let line = "never receive prefix in [11.0.0.0/16 orlonger] and route.path last != 7";
+    cluster.run_json(0, &[&"assertions", &"set", &write_file(&sources, "intent.txt", line)]);
+    for (entry, status) in
+        [("AS7,11.0.0.0/9,24", 0), ("AS8,11.0.0.0/8,24", 1), ("AS7,11.0.0.0/16,16", 0), ("AS7,11.0.0.0/17,24", 1)]
+    {
+        write_entry(entry);
+        let result = &cluster.run_json(status, &[&"verify", &policy])["assertions"][0];
+        assert_eq!((&result["violation_count"], &result["preexisting_count"]), (&status.into(), &0.into()), "{entry}");
+    }
+}
+
+#[test]
 fn overlay_follows_events_and_merged_sessions_and_refuses_unsafe_reflectors() {
     let (example, network) = (get_repository_path("examples/carrier"), TempDir::new().unwrap());
     let files = metaroute_network::NetworkFiles::read(&example).unwrap();

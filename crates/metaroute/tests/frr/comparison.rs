@@ -4,6 +4,7 @@ use crate::common::{run_command, write_file};
 use crate::lab::{Router, add_addresses, find_address, get_interface, get_loopback, start_routers};
 use itertools::Itertools;
 use metaroute_engine::{Model, Progress, Selection, Simulation};
+use metaroute_frr::UPSTREAM_COMMUNITY;
 use metaroute_network::{ArcContext, ArcId, DestinationId, Network, NetworkFiles, RouterId};
 use metaroute_policy::{BgpAttribute, ComponentValue, Policy, Sources, Weight, compile};
 use metaroute_testing::Oracle;
@@ -136,7 +137,19 @@ impl Expectation {
         let describe_router = |(router, destination)| {
             let (name, routes) = match overlay.is_external(router) {
                 true => ("sent", self.list_sent(router, destination, |arc| arc).swap_remove(0)),
-                false => (network.get_router_name(router), self.describe_selected(router, destination).swap_remove(0)),
+                false => {
+                    let entry = self.simulation.get_fib_entry(router, destination);
+                    let interfaces = entry
+                        .list_arcs()
+                        .filter(|&arc| !overlay.is_external(network.get_sender(arc)))
+                        .map(|arc| get_interface(network, arc));
+                    let forwarding = format!("{:?} {}", interfaces.sorted().collect_vec(), entry.is_discard);
+                    let routes = self.describe_selected(router, destination).swap_remove(0);
+                    (
+                        network.get_router_name(router),
+                        routes.iter().map(|route| format!("{route} {forwarding}")).collect(),
+                    )
+                }
             };
             routes.into_iter().map(move |route| format!("{name} {} {route}", network.get_prefix(destination)))
         };
@@ -158,7 +171,11 @@ impl Expectation {
             .collect_vec();
         let text = router.run_tool(&["vtysh"].into_iter().chain(commands.iter().map(String::as_str)).collect_vec(), "");
         let entries = serde_json::Deserializer::from_str(&text).into_iter::<Value>();
-        let kernel = ["show ip route bgp", "show ipv6 route bgp"].map(|command| router.read_json(command));
+        let kernel = ["-4", "-6"]
+            .map(|family| {
+                serde_json::from_str::<Vec<Value>>(&router.run_tool(&["ip", "-json", family, "route"], "")).unwrap()
+            })
+            .concat();
         network.list_destinations().zip_eq(entries).find_map(|(destination, entry)| {
             let (entry, prefix) = (entry.unwrap(), network.get_prefix(destination));
             let paths = entry["paths"].as_array().into_iter().flatten();
@@ -175,20 +192,33 @@ impl Expectation {
             if !expected.contains(&actual) {
                 return Some(format!("{name} has {actual:?} for {prefix}, expected one of {expected:?}\n{entry}"));
             }
-            // OSPF also uses the other next hops at equal distance.
-            let (table, installed) = (
-                self.simulation.find_table(destination).unwrap(),
-                &kernel[usize::from(prefix.addr().is_ipv6())][prefix.to_string()][0],
-            );
-            let arc = match table.get_selection(id) {
-                Selection::Learned(arc) if !is_external => arc,
-                _ => return None,
-            };
-            let has_interface = |hop: &Value| hop["interfaceName"] == get_interface(network, arc) && hop["fib"] == true;
-            let is_installed = installed["nexthops"].as_array().is_some_and(|hops| hops.iter().any(has_interface));
-            (!is_installed)
-                .then(|| format!("{name} does not forward {prefix} over {}: {installed}", get_interface(network, arc)))
+            let destination_text = prefix.to_string();
+            let installed = kernel.iter().find(|route| {
+                route["dst"] == destination_text.trim_end_matches("/32") || route["dst"] == destination_text
+            });
+            let is_equal = is_external || self.is_forwarding_equal(id, destination, installed.unwrap_or(&Value::Null));
+            (!is_equal).then(|| {
+                format!(
+                    "{name} has {installed:?} for {prefix}, expected {:?}",
+                    self.simulation.get_fib_entry(id, destination)
+                )
+            })
         })
+    }
+
+    /// Whether the kernel's route `installed` does with a packet what the simulated router does.
+    fn is_forwarding_equal(&self, router: RouterId, destination: DestinationId, installed: &Value) -> bool {
+        let (model, entry) = (self.simulation.model(), self.simulation.get_fib_entry(router, destination));
+        let hops = installed["nexthops"].as_array().map_or(std::slice::from_ref(installed), Vec::as_slice);
+        let actual: BTreeSet<_> = hops.iter().filter_map(|hop| Some(hop["dev"].as_str()?.to_owned())).collect();
+        let expected: BTreeSet<_> = entry.list_arcs().map(|arc| get_interface(model.network(), arc)).collect();
+        match entry.selection {
+            _ if entry.is_discard => installed["type"] == "blackhole",
+            Selection::Prohibited | Selection::Originated => installed["protocol"] != "bgp",
+            Selection::Learned(_) if model.multipath().is_some() => actual == expected,
+            // OSPF also uses the other next hops at equal distance.
+            Selection::Learned(_) => !expected.is_empty() && actual.is_superset(&expected),
+        }
     }
 
     fn find_value<'a>(&self, weight: &'a Weight, attribute: BgpAttribute) -> Option<&'a ComponentValue> {
@@ -206,8 +236,20 @@ impl Expectation {
         });
         let asns = path["aspath"]["string"].as_str().unwrap().replace("Local", "");
         let preference = if is_external { 0 } else { path["locPrf"].as_u64().unwrap_or(100) };
-        let communities = texts.iter().flat_map(|text| text.split_whitespace()).sorted().join(" ");
-        format!("{} [{asns}] {{{communities}}} {preference}", path["nexthops"][0]["ip"].as_str().unwrap())
+        let communities = texts
+            .iter()
+            .flat_map(|text| text.split_whitespace())
+            .filter(|&text| is_external || text != UPSTREAM_COMMUNITY)
+            .sorted()
+            .join(" ");
+        format!(
+            "{} [{asns}] {{{communities}}} {preference}",
+            if path["local"] == true || path["sourced"] == true {
+                "own"
+            } else {
+                path["nexthops"][0]["ip"].as_str().unwrap()
+            }
+        )
     }
 
     fn describe_weight(&self, next_hop: &str, weight: &Weight, default_preference: u64) -> String {
@@ -268,13 +310,7 @@ impl Expectation {
         let next_hop = match (self.get_exit(&route.weight), route.arc) {
             (exit, _) if exit != router => get_loopback(network, exit, is_ipv6),
             (_, Some(arc)) => find_address(network, arc.reverse(), is_ipv6).unwrap(),
-            (_, None) => {
-                if is_ipv6 {
-                    "::"
-                } else {
-                    "0.0.0.0"
-                }
-            }
+            (_, None) => "own",
         };
         let weights = self.list_selectable_weights(router, destination);
         weights.iter().map(|weight| [self.describe_weight(next_hop, weight, 100)].into()).collect()

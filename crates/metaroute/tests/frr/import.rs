@@ -3,6 +3,7 @@
 use crate::common::{get_repository_path, run_command, run_json, write_file};
 use crate::comparison::{Comparison, Expectation, compile_policy, export_policy};
 use crate::drift::assert_drift_is_found;
+use crate::export::extend_overlay_policy;
 use crate::lab::{can_run_frr, find_address};
 use crate::{create_route_map_case, write_overlay_policy};
 use itertools::Itertools;
@@ -117,7 +118,12 @@ fn assert_round_trip(policy: &Path, files: &NetworkFiles) {
 fn import_of_an_export_has_the_same_routes() {
     for_each_seed(12, |seed| {
         let (directory, case) = (TempDir::new().unwrap(), OverlayCase::new_exportable(seed));
-        assert_round_trip(&write_overlay_policy(&case, directory.path()), &case.files);
+        let policy = write_overlay_policy(&case, directory.path());
+        if seed % 2 == 1 {
+            let rule = "aggregate [10.1.0.0/16, 10.1.1.0/24] at router.name != \"r2\"";
+            write_file(&directory, "policy.mr", extend_overlay_policy(&policy, rule, true));
+        }
+        assert_round_trip(&policy, &case.files);
         let (policy, files) = create_route_map_case(seed, directory.path());
         assert_round_trip(&policy, &files);
     });
@@ -135,6 +141,17 @@ fn frr_agrees_with_the_import_of_the_example() {
         assert_saved_configurations_agree(&comparison);
         assert_drift_is_found(&comparison, &imported);
     }
+}
+
+#[test]
+fn isis_interfaces_without_addresses_are_paired_by_their_names() {
+    let directory = TempDir::new().unwrap();
+    for (name, other, metric) in [("core-1", "core-2", " isis metric 100000\n"), ("core-2", "core-1", "")] {
+        let text = format!("interface to-{other}\n ip router isis main\n{metric}router isis main\nrouter bgp 1\n");
+        write_file(&directory, &format!("{name}.conf"), text);
+    }
+    let links = Imported::new(directory.path()).read_file("links.csv");
+    assert_eq!(links.lines().skip(1).collect_vec(), ["core-1,core-2,100000,10,to-core-2,to-core-1"]);
 }
 
 fn choose<'a>(rng: &mut TestRng, texts: &[&'a str]) -> &'a str {

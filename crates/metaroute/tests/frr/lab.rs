@@ -11,16 +11,16 @@ use std::process::{Child, Command, Stdio};
 
 const START_SCRIPT: &str = "mount -t tmpfs none /run && mount -t tmpfs none /var/tmp && install -d -o frr -g frr /run/frr &&
     ip link set lo up && sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1 net.ipv6.conf.default.accept_dad=0 &&
-    for daemon in zebra staticd ospfd ospf6d bgpd; do /usr/lib/frr/$daemon -d -P 0 -f /dev/null --log file:/dev/null >/dev/null 2>&1 || exit; done &&
+    for daemon in zebra staticd ospfd ospf6d 'bgpd -M rpki'; do /usr/lib/frr/$daemon -d -P 0 -f /dev/null --log file:/dev/null >/dev/null 2>&1 || exit; done &&
     echo && read line";
 
 /// Returns false if FRR cannot run in a namespace.
 pub(crate) fn can_run_frr() -> bool {
-    let script = "/usr/lib/frr/bgpd --version && ip link add type veth && setpriv --version";
+    let script = "/usr/lib/frr/bgpd --version && ls /usr/lib/*/frr/modules/bgpd_rpki.so && ip link add type veth && setpriv --version";
     let probe = Command::new("unshare").args(["--net", "--mount", "--pid", "--fork", "sh", "-c", script]).output();
     let is_available = probe.is_ok_and(|output| output.status.success());
     if !is_available {
-        metaroute_testing::report_missing_tool("root, frr, iproute2 and util-linux");
+        metaroute_testing::report_missing_tool("root, frr, frr-rpki-rtrlib, iproute2 and util-linux");
     }
     is_available
 }
@@ -103,6 +103,12 @@ impl Router {
         let output = child.wait_with_output().unwrap();
         assert!(output.status.success(), "{command:?}: {output:?}\n{input}");
         String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Starts a program in all namespaces of the router, so that it ends with the router.
+    pub(crate) fn start_program(&self, arguments: &[&str]) {
+        let namespace = format!("--pid=/proc/{}/ns/pid_for_children", self.0.id());
+        self.run_tool(&[&[&namespace, "sh", "-c", "\"$@\" >/dev/null 2>&1 &", "sh"], arguments].concat(), "");
     }
 
     pub(crate) fn load_configuration(&self, text: &str) {

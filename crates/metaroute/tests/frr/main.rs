@@ -4,6 +4,7 @@
 mod common;
 mod comparison;
 mod drift;
+mod export;
 mod import;
 mod lab;
 
@@ -57,13 +58,20 @@ fn create_route_map_case(seed: u64, directory: &Path) -> (PathBuf, NetworkFiles)
             "lex(preference, path, med, igp, communities)",
             "overlay(lex(preference, path, med, communities), over = igp)",
         )
-        .replace("route.med >", "route.path length ==")
         .replace(
             "insert 1:3",
             "do { remove 1:2, insert 1:2:3, if route.communities has 1:2 then insert 9:9 else keep }",
         );
+    // Every other case has both address families, and so two sessions on each link.
+    let convert =
+        |text: &str| export::convert_to_ipv6(text, |prefix| seed % 2 == 1 && prefix.addr().octets()[2] / 4 == 1);
+    let (source, mut files) = (convert(&source), generate_external_network(rng));
+    files.destinations = convert(&files.destinations);
+    if seed % 2 == 1 {
+        files.links = files.links.replace("max_prefixes", "unused");
+    }
     eprintln!("{source}");
-    (write_file(directory, "policy.mr", source), generate_external_network(rng))
+    (write_file(directory, "policy.mr", source), files)
 }
 
 /// Writes the policy of `case` to `directory`, with the change that FRR needs, and returns its path.
@@ -84,16 +92,6 @@ fn frr_agrees_on_random_route_maps() {
         files.links = files.links.replace("max_prefixes", "unused");
         Comparison::start(&policy, &files).assert_agreement();
     });
-}
-
-#[test]
-fn max_prefixes_becomes_the_maximum_prefix_of_its_session() {
-    let example = get_repository_path("examples/carrier");
-    let (directory, output) = export_policy(&example.join("reflectors.mr"), &NetworkFiles::read(&example).unwrap());
-    output.assert_status(0);
-    let entries = std::fs::read_dir(directory.path().join("frr")).unwrap();
-    let text: String = entries.map(|entry| std::fs::read_to_string(entry.unwrap().path()).unwrap()).collect();
-    assert_eq!(text.matches(" maximum-prefix 10\n").count(), 3);
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use crate::commands::warnings::print_policy_warnings;
 use crate::output::{ExitStatus, Output, StatusError, print_diagnostic, start_progress};
 use crate::output_files::OutputDirectory;
-use metaroute_bird::{ExportDirectory, ExportError, ExportReport};
-use metaroute_network::Network;
+use metaroute_bird::{ExportDirectory, ExportReport};
+use metaroute_network::{ExportError, Network};
 use metaroute_policy::{Policy, Sources};
 use std::path::{Path, PathBuf};
 
@@ -49,6 +49,13 @@ fn refuse(message: String) -> anyhow::Error {
     StatusError { status: ExitStatus::NegativeVerdict, message }.into()
 }
 
+fn convert_error(error: ExportError) -> anyhow::Error {
+    match error {
+        ExportError::Inexpressible(_) | ExportError::UnfinishedChange => refuse(error.to_string()),
+        error => error.into(),
+    }
+}
+
 fn load_inputs(policy_path: &Path, network_directory: &Path) -> anyhow::Result<(Policy, Network)> {
     let policy = metaroute_policy::compile_submission(&Sources::load(policy_path)?)?;
     if !metaroute_prover::is_accepted(&policy) {
@@ -64,10 +71,7 @@ impl FrrArguments {
     pub(super) fn run(self, output: Output) -> anyhow::Result<()> {
         let (policy, network) = load_inputs(&self.policy, &self.network)?;
         let progress = start_progress("Exporting", None);
-        let export = metaroute_frr::export_policy(&policy, &network).map_err(|error| match error {
-            metaroute_frr::ExportError::Inexpressible(_) => refuse(error.to_string()),
-            error => error.into(),
-        })?;
+        let export = metaroute_frr::export_policy(&policy, &network).map_err(convert_error)?;
         self.output_directory.write_files(export.files.iter().map(|(name, text)| (name, text)))?;
         drop(progress);
         export.warnings.iter().for_each(|warning| print_diagnostic(format_args!("Warning: {warning}.")));
@@ -83,10 +87,7 @@ impl BirdArguments {
         let (policy, network) = load_inputs(&self.policy, &self.network)?;
         let progress = start_progress("Exporting", None);
         let directory = ExportDirectory { path: &self.output_directory, force: self.force };
-        let report = directory.export_policy(&policy, &network, self.finish).map_err(|error| match error {
-            ExportError::Inexpressible(_) | ExportError::UnfinishedChange => refuse(error.to_string()),
-            error => error.into(),
-        })?;
+        let report = directory.export_policy(&policy, &network, self.finish).map_err(convert_error)?;
         drop(progress);
         if let routers @ [first, ..] = &report.routers_above_max_paths[..] {
             print_diagnostic(format_args!(

@@ -6,10 +6,10 @@ use crate::commands::cluster::ClusterArguments;
 use crate::commands::warnings::print_policy_warnings;
 use crate::output::{ExitStatus, Output, print_diagnostic, replace_controls, start_progress};
 use crate::output_files::{create_report_path_parser, write_output_file};
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use itertools::Itertools;
 use metaroute_analysis::{DriftKind, DriftRow, RouterDrift, find_drift};
-use metaroute_api::PullRequest;
+use metaroute_api::{EventsQuery, PullRequest};
 use metaroute_engine::Model;
 use metaroute_network::{Network, RouterId, TableDump};
 use metaroute_policy::{Policy, compile};
@@ -93,13 +93,7 @@ fn fetch_deployed_version(cluster: &ClusterArguments) -> anyhow::Result<(Arc<Pol
         Some(status.deployed_version).filter(|&version| version > 0).context("the cluster has deployed no version")?;
     let files = client.pull_version(&PullRequest { version: Some(version), ..Default::default() })?;
     let mut network = files.network.with_context(|| format!("version {version} has no stored inventory"))?.parse()?;
-    ensure!(
-        status.events.len() >= status.event_count,
-        "the cluster lists only {} of its {} events in force; `pull` the version, and pass --policy, --network and --events",
-        status.events.len(),
-        status.event_count
-    );
-    for event in &status.events {
+    for event in &client.list_events(&EventsQuery { hash: None })?.events {
         network
             .apply(&event.parse()?)
             .with_context(|| format!("the event `{event}` does not fit version {version}"))?;
