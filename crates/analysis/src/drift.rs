@@ -165,19 +165,24 @@ impl Comparer<'_> {
         let is_dumped = |route: &SimulatedRoute| {
             dumped.clone().any(|path| self.has_source(router, route, path) && self.has_attributes(route, path))
         };
-        let evaluate_offer = |&arc: &ArcId| {
-            let arcs = [vec![arc], trace_path(self.network.get_sender(arc))?.arcs].concat();
-            self.evaluate_path(destination, &Path { router, arcs }).filter(|_| self.network.is_arc_up(arc))
+        let has_dumped_tie = |router| {
+            let evaluate_offer = |&arc: &ArcId| {
+                let arcs = [vec![arc], trace_path(self.network.get_sender(arc))?.arcs].concat();
+                self.evaluate_path(destination, &Path { router, arcs }).filter(|_| self.network.is_arc_up(arc))
+            };
+            let mut offers = self.network.get_incoming_arcs(router).iter().filter_map(evaluate_offer);
+            let selected = trace_path(router).and_then(|path| self.evaluate_path(destination, &path));
+            selected.is_some_and(|selected| {
+                offers.any(|offer| self.is_tie(&selected.weight, &offer.weight) && is_dumped(&offer))
+            })
         };
-        let mut offers = self.network.get_incoming_arcs(router).iter().filter_map(evaluate_offer);
         let kind = match (&simulated, dumped.clone().next()) {
             (None, None) => return None,
             (Some(route), _) if is_dumped(route) => return Some(Ok(())),
             (Some(_), None) => DriftKind::Missing,
             (None, Some(_)) => DriftKind::Extra,
-            (Some(route), _) if offers.any(|offer| self.is_tie(&route.weight, &offer.weight) && is_dumped(&offer)) => {
-                DriftKind::Tie
-            }
+            // The choice of the exit among its neighbors reaches all other routers.
+            (Some(route), _) if [router, route.exit].into_iter().dedup().any(has_dumped_tie) => DriftKind::Tie,
             (Some(route), _) if dumped.clone().any(|path| self.has_source(router, route, path)) => {
                 DriftKind::Attributes
             }
@@ -207,7 +212,14 @@ impl Comparer<'_> {
             // The path does not lead to the exit.
             return Some(SimulatedRoute { exit: RouterId(index as u32), neighbor: None, weight });
         }
-        Some(SimulatedRoute { exit: exit.unwrap_or(origin), neighbor: exit.map(|_| origin), weight })
+        let (exit, neighbor) = (exit.unwrap_or(origin), exit.map(|_| origin));
+        // With add-path, the path of a route need not lead to its exit.
+        match self.evaluator.bindings.overlay().map(|bound| &weight.0[bound.overlay.exit]) {
+            Some(&ComponentValue::Scalar(index)) if index != u64::from(exit.0) => {
+                Some(SimulatedRoute { exit: RouterId(index as u32), neighbor: None, weight })
+            }
+            _ => Some(SimulatedRoute { exit, neighbor, weight }),
+        }
     }
 
     fn is_tie(&self, selected: &Weight, offered: &Weight) -> bool {

@@ -1,28 +1,28 @@
 //! `drift`, on the dumps of real routers.
 
 use crate::common::{CommandOutput, create_command, run_command, write_file};
-use crate::comparison::Comparison;
+use crate::comparison::{Comparison, export_policy};
 use crate::import::Imported;
+use metaroute_network::NetworkFiles;
 use serde_json::Value;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-/// Runs `drift --json` on each file in `directory`.
-fn run_drift(imported: &Imported, directory: &Path) -> CommandOutput {
-    let (network, rows) = (imported.0.path(), imported.0.path().join("drift.csv"));
-    let mut command = create_command(&[
-        &"drift",
-        &"--json",
-        &"--policy",
-        &imported.get_policy(),
-        &"--network",
-        &network,
-        &"--out",
-        &rows,
-    ]);
+/// Runs `drift --json` on each file in `directory`. It writes `drift.csv` to `network`.
+fn run_drift((policy, network): (&Path, &Path), directory: &Path) -> CommandOutput {
+    let rows = network.join("drift.csv");
+    let mut command =
+        create_command(&[&"drift", &"--json", &"--policy", &policy, &"--network", &network, &"--out", &rows]);
     CommandOutput::from_command(command.args(directory.read_dir().unwrap().map(|entry| entry.unwrap().path())))
+}
+
+/// `comparison` runs `policy` on `files`, and has converged.
+pub(crate) fn assert_no_drift(comparison: &Comparison, policy: &Path, files: &NetworkFiles) {
+    let (network, dumps) =
+        (export_policy(policy, files).0, comparison.save_outputs("show bgp all json detail", "json"));
+    assert!(count_equal_routes(&run_drift((policy, network.path()), dumps.path()).assert_status(0).parse_json()) > 0);
 }
 
 fn count_equal_routes(report: &Value) -> u64 {
@@ -31,14 +31,15 @@ fn count_equal_routes(report: &Value) -> u64 {
 
 /// `comparison` runs `examples/frr`, has converged, and is changed by this test.
 pub(crate) fn assert_drift_is_found(comparison: &Comparison, imported: &Imported) {
+    let inputs = (&*imported.get_policy(), imported.0.path());
     let route_count =
         comparison.create_expectation().describe_routes().iter().filter(|line| !line.starts_with("sent")).count();
     for command in ["show bgp all json detail", "show bgp all json"] {
-        let report = run_drift(imported, comparison.save_outputs(command, "json").path()).assert_status(0).parse_json();
+        let report = run_drift(inputs, comparison.save_outputs(command, "json").path()).assert_status(0).parse_json();
         assert_eq!(count_equal_routes(&report), route_count as u64, "{report}");
     }
     let output =
-        run_drift(imported, comparison.save_outputs("show bgp ipv4 unicast json", "json").path()).assert_status(0);
+        run_drift(inputs, comparison.save_outputs("show bgp ipv4 unicast json", "json").path()).assert_status(0);
     assert!(output.stderr.contains("IPv6 is not compared at"), "{}", output.stderr);
 
     let get_router = |name| comparison.get_router(comparison.network.find_router(name).unwrap());
@@ -46,7 +47,7 @@ pub(crate) fn assert_drift_is_found(comparison: &Comparison, imported: &Imported
     let script = "vtysh -c configure -c 'dump bgp routes-mrt /run/frr/table' && until [ -s /run/frr/table ]; do sleep 0.1; done && cp /run/frr/table \"$0\"";
     get_router("core1").run_tool(&["sh", "-c", script, directory.path().join("core1.mrt").to_str().unwrap()], "");
     assert_eq!(
-        count_equal_routes(&run_drift(imported, directory.path()).assert_status(0).parse_json()),
+        count_equal_routes(&run_drift(inputs, directory.path()).assert_status(0).parse_json()),
         route_count as u64 / 4
     );
 
@@ -66,7 +67,7 @@ pub(crate) fn assert_drift_is_found(comparison: &Comparison, imported: &Imported
     ];
     let deadline = Instant::now() + TIMEOUT;
     loop {
-        let output = run_drift(imported, comparison.save_outputs("show bgp all json detail", "json").path());
+        let output = run_drift(inputs, comparison.save_outputs("show bgp all json detail", "json").path());
         let rows = std::fs::read_to_string(imported.0.path().join("drift.csv")).unwrap();
         // Each of the four changes reaches the four routers.
         if rows.lines().count() == 17 && expected.iter().all(|row| rows.lines().any(|line| line == *row)) {

@@ -2,6 +2,7 @@
 
 use crate::common::{get_repository_path, write_file};
 use crate::comparison::{Comparison, export_policy};
+use crate::drift::assert_no_drift;
 use crate::lab::can_run_frr;
 use crate::write_overlay_policy;
 use ipnet::{Ipv4Net, Ipv6Net};
@@ -77,8 +78,10 @@ fn frr_agrees_on_random_discards_aggregates_advertisements_and_multipath() {
         let [source, destinations] = [source, destinations].map(|text| convert_to_ipv6(&text, |_| seed % 2 == 1));
         eprintln!("{source}\n{destinations}");
         let files = NetworkFiles { destinations, ..case.files.clone() };
-        let mut comparison = Comparison::start(&write_file(&directory, "policy.mr", source), &files);
+        let policy = write_file(&directory, "policy.mr", source);
+        let mut comparison = Comparison::start(&policy, &files);
         comparison.assert_agreement();
+        assert_no_drift(&comparison, &policy, &files);
         let network = comparison.network.clone();
         comparison.fail_link(network.get_incoming_arcs(network.find_router("x0").unwrap())[0]);
         comparison.fail_link(network.list_physical_links().choose(&mut case.rng).unwrap().forward_arc());

@@ -35,8 +35,10 @@ fn frr_agrees_on_the_carrier_example() {
 fn frr_agrees_on_random_overlays_before_and_after_failures() {
     for_each_seed(if can_run_frr() { 4 } else { 0 }, |seed| {
         let (mut case, directory) = (OverlayCase::new_exportable(seed), TempDir::new().unwrap());
-        let mut comparison = Comparison::start(&write_overlay_policy(&case, directory.path()), &case.files);
+        let policy = write_overlay_policy(&case, directory.path());
+        let mut comparison = Comparison::start(&policy, &case.files);
         comparison.assert_agreement();
+        drift::assert_no_drift(&comparison, &policy, &case.files);
         let network = comparison.network.clone();
         comparison.fail_link(network.list_physical_links().choose(&mut case.rng).unwrap().forward_arc());
         comparison.assert_agreement();
