@@ -3,20 +3,12 @@
 //! A router can then forward to one that has a shorter match, or none. So a loop can combine several tables, and a longer match
 //! can break the loop of a shorter one. Every other function of paths ends them at these routers, and so meets no cycle.
 
-use super::{Forwarding, Members};
+use super::{DeadEnd, Forwarding, Members};
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
 use itertools::Itertools;
 use metaroute_engine::Selection;
 use metaroute_network::{ArcId, RouterId};
-
-/// A router whose packets can return to it, or that receives packets and has no match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct DeadEnd {
-    pub(crate) router: RouterId,
-    /// The arc to the next router of a loop.
-    pub(crate) loop_arc: Option<ArcId>,
-}
 
 impl Forwarding<'_> {
     /// Returns the value for `dead_ends`, which must be empty. `changed_routers` are those at which a view differs from its table.

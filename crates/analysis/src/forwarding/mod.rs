@@ -20,9 +20,9 @@ mod zones;
 
 pub(crate) use branches::Branches;
 pub(crate) use classes::{PacketClassId, PacketClasses};
-pub(crate) use dead_ends::{DeadEnd, list_dead_end_differences};
+pub(crate) use dead_ends::list_dead_end_differences;
 pub(crate) use forest::PathForest;
 pub(crate) use lanes::{ArcIndex, LaneMatch, LanePaths, LaneStep, RouterLanes};
 pub(crate) use owners::{CLASS_COLUMN, CandidateScope, Origin, Owners, find_owner};
-pub(crate) use view::{Forwarding, Members, TableView};
+pub(crate) use view::{DeadEnd, Forwarding, Members, TableView};
 pub(crate) use zones::Zones;

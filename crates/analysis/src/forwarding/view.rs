@@ -1,6 +1,5 @@
 //! The forwarding of one prefix: each router's next hops, and the outcome at the end of a path.
 
-use super::DeadEnd;
 use super::owners::Origin;
 use crate::PacketOutcome;
 use crate::path::get_arc;
@@ -11,6 +10,14 @@ use smallvec::SmallVec;
 
 /// Arcs among which a router divides some packets: the selected one, then the others in tie-break order.
 pub(crate) type Members = SmallVec<[ArcId; 4]>;
+
+/// A router whose packets can return to it, or that receives packets and has no match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct DeadEnd {
+    pub(crate) router: RouterId,
+    /// The arc to the next router of a loop.
+    pub(crate) loop_arc: Option<ArcId>,
+}
 
 /// The routes to one destination.
 #[derive(Clone, Copy)]
