@@ -29,6 +29,12 @@ impl BoundOverlay {
         self.is_external[router.index()]
     }
 
+    /// Returns the routers that can be the exit of a route that `origin` originates.
+    pub fn list_exits(&self, network: &Network, origin: RouterId) -> Vec<RouterId> {
+        let neighbors = network.get_incoming_arcs(origin).iter().map(|&arc| network.get_sender(arc));
+        if self.is_external(origin) { neighbors.collect() } else { vec![origin] }
+    }
+
     /// With add-path: whether `router` hears the routes that enter at `exit`.
     pub(crate) fn hears(&self, router: RouterId, exit: RouterId) -> bool {
         match &self.visibility {

@@ -72,7 +72,7 @@ pub use files::{NetworkFiles, write_files};
 pub use generate::{GeneratedNetwork, GeneratorError, GeneratorOptions, generate_network};
 pub use hash::hash_text;
 pub use ibgp_sessions::SessionRole;
-pub use igp::{ExitTree, Igp};
+pub use igp::{ExitTree, Igp, MutableIgp};
 pub use link_ids::{ArcId, LinkId};
 pub use links::mirror_relation;
 pub use network::Network;

@@ -9,7 +9,7 @@ use crate::set_lanes::SetLanes;
 use crate::simd::{LaneMask, Word};
 use crate::table::ORIGINATED_SLOT;
 use crate::{ClassId, Classes, Model};
-use metaroute_network::ArcId;
+use metaroute_network::{ArcId, BoundOverlay, Igp, MutableIgp};
 use std::cell::{RefCell, RefMut};
 
 /// The ids of real extensions are smaller.
@@ -32,6 +32,8 @@ pub(super) struct Inputs {
     /// Each arc whose route `within` eliminates or an event has withdrawn in a lane, with that lane.
     eliminations: Vec<(ArcId, LaneMask)>,
     pub(super) heard: HeardRows,
+    /// In a sweep, it replaces the IGP of the model.
+    igp: Option<Box<MutableIgp>>,
 }
 
 impl Inputs {
@@ -47,7 +49,13 @@ impl Inputs {
             failed_extensions: Vec::new(),
             eliminations: Vec::new(),
             heard: HeardRows::default(),
+            igp: None,
         }
+    }
+
+    #[inline]
+    pub(super) fn get_igp<'a>(&'a self, bound: &'a BoundOverlay) -> &'a Igp {
+        self.igp.as_ref().map_or(&bound.igp, |igp| igp.igp())
     }
 
     pub(super) fn find_eliminated_lanes(&self, arc: ArcId) -> LaneMask {
@@ -79,6 +87,15 @@ impl Inputs {
 }
 
 impl Block {
+    pub(crate) fn get_igp<'a>(&'a self, bound: &'a BoundOverlay) -> &'a Igp {
+        self.inputs.get_igp(bound)
+    }
+
+    /// Returns the IGP that replaces the model's.
+    pub(crate) fn igp_mut(&mut self) -> &mut Option<Box<MutableIgp>> {
+        &mut self.inputs.igp
+    }
+
     /// Loads the inputs of `class_ids`, with the remote originations that `table` selects. Calls `on_origin` with the node
     /// and the lane of each hosted one.
     pub(super) fn load_inputs(

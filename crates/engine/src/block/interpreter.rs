@@ -85,7 +85,12 @@ impl<S: Simd> Interpreter<'_, S> {
                         Instruction::ProhibitPassed => lanes &= !std::mem::replace(&mut passed, LaneMask::MAX),
                         Instruction::AddDistance(router) => {
                             let overlay = self.model.bindings().overlay().expect("only an overlay has distances");
-                            lanes = self.model.layout.add_distances(overlay, router, offer, lanes);
+                            lanes = self.model.layout.add_distances(
+                                (overlay, self.inputs.get_igp(overlay)),
+                                router,
+                                offer,
+                                lanes,
+                            );
                         }
                         Instruction::SelectHeard(router) => {
                             lanes = self.inputs.heard.replace_routes(self.simd, router, offer, lanes)

@@ -4,7 +4,7 @@ use super::{Instruction, Layout};
 use crate::Model;
 use crate::model::{BoundPolicy, Change};
 use crate::simd::{LaneMask, Word, iterate_lanes};
-use metaroute_network::{ArcId, BoundOverlay, DestinationId, HeardRoutes, RouterId};
+use metaroute_network::{ArcId, BoundOverlay, DestinationId, HeardRoutes, Igp, RouterId};
 use metaroute_policy::GuardIndex;
 
 impl BoundPolicy {
@@ -79,7 +79,7 @@ impl Layout {
     #[inline(never)]
     pub(crate) fn add_distances(
         &self,
-        bound: &BoundOverlay,
+        (bound, igp): (&BoundOverlay, &Igp),
         router: RouterId,
         offer: &mut [Word],
         mut lanes: LaneMask,
@@ -89,11 +89,7 @@ impl Layout {
         for lane in iterate_lanes(lanes) {
             let exit = self.read_exit(bound, offer, lane);
             if std::mem::replace(&mut last_exit, exit) != exit {
-                addend = bound
-                    .igp
-                    .load_tree(exit)
-                    .get_distance(router)
-                    .map(|distance| self.encode_distance(bound, distance));
+                addend = igp.load_tree(exit).get_distance(router).map(|distance| self.encode_distance(bound, distance));
             }
             match addend {
                 Some((word, addend)) => offer[word].0[lane] += addend,

@@ -46,9 +46,8 @@ impl Difference<'_> {
             if !has_same_routers {
                 return DistanceEffect::All;
             }
-            let neighbors = network.get_incoming_arcs(origin).iter().map(|&arc| network.get_sender(arc));
-            let exits = if new.is_external(origin) { neighbors.collect() } else { vec![origin] };
-            let moved = exits
+            let moved = new
+                .list_exits(network, origin)
                 .into_iter()
                 .flat_map(|exit| old.igp.load_tree(exit).list_distance_differences(new.igp.load_tree(exit)));
             let max_count = network.router_count() / MAX_MOVED_FRACTION + 2;

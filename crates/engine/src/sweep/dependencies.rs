@@ -3,40 +3,17 @@
 //! If all rules still have their values on the witnesses under a failure, those values are the stable ones. Only the other
 //! failures need a model of their own.
 
-use super::{Effect, Failure, FailureSweeper, SlotChange};
+use super::overlay::list_reheard_destinations;
+use super::runner::Runner;
+use super::{Failure, FailureSweeper, SlotChange};
 use crate::block::Block;
-use crate::dependencies::Witnesses;
-use crate::simd::LaneMask;
-use crate::ties::TieUpdate;
-use crate::{ClassId, IndexSet, Model, Progress, Selection, Table};
-use foldhash::HashMap;
+use crate::{ClassId, IndexSet, LANE_COUNT, Model, Selection, Simulation, Table};
+use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_network::{DestinationId, RouterId};
 use std::sync::Arc;
 
 impl FailureSweeper<'_> {
-    /// Replaces the effects on the classes that a rule controls, for the `failures` that may change its attribute.
-    pub(super) fn correct_dependent_classes(&mut self, failures: &[&Failure]) {
-        let (simulation, model) = (self.simulation, self.simulation.model());
-        let Some(witnesses) = &model.witnesses else { return };
-        let mut lanes = Vec::new();
-        for (block_index, block) in self.blocks.iter().enumerate() {
-            let destinations = block.class_ids.iter().map(|&class| simulation.classes().get_destinations(class)[0]);
-            let controlled = destinations.enumerate().filter(|&(_, id)| !list_controlling_rules(model, id).is_empty());
-            lanes.extend(controlled.map(|(lane, destination)| (block_index, lane, destination)));
-        }
-        let destinations = lanes.iter().map(|&(.., destination)| destination).sorted_unstable().dedup().collect_vec();
-        for index in list_flipping_failures((model, witnesses), &destinations, failures) {
-            let failed_model = model.with_failures(&failures[index].links, &failures[index].routers);
-            let failed = simulation.apply_model(failed_model.into(), &destinations, &Progress::default());
-            for &(block_index, lane, destination) in &lanes {
-                let tables =
-                    [simulation, &failed].map(|side| &**side.find_table(destination).expect("it is simulated"));
-                self.blocks[block_index].effects[index].replace_lane(lane, tables);
-            }
-        }
-    }
-
     /// Returns the table under a failure of each class that it changes.
     fn list_changed_tables(&self, failure_index: usize) -> HashMap<ClassId, Arc<Table>> {
         let mut patches = HashMap::<_, Vec<_>>::default();
@@ -52,24 +29,27 @@ impl FailureSweeper<'_> {
     }
 }
 
-fn list_controlling_rules(model: &Model, destination: DestinationId) -> &[usize] {
-    model.dependencies.list_controlling_rules(&model.network().get_prefix(destination))
+impl Model {
+    pub(super) fn list_controlling_rules(&self, destination: DestinationId) -> &[usize] {
+        self.dependencies.list_controlling_rules(&self.network().get_prefix(destination))
+    }
 }
 
-/// Returns the indexes of the `failures` under which the witnesses contradict a rule on which `destinations` depend.
-fn list_flipping_failures(
-    (model, witnesses): (&Model, &Witnesses),
+/// Returns the indexes of the `failures` under which the witnesses may contradict a rule on which `destinations` depend.
+pub(super) fn list_flipping_failures(
+    model: &Model,
     destinations: &[DestinationId],
     failures: &[&Failure],
 ) -> Vec<usize> {
+    let Some(witnesses) = &model.witnesses else { return Vec::new() };
     let (simulation, rules) = (&witnesses.simulation, &model.dependencies.rules);
-    let mut rule_indexes = IndexSet::from_iter(destinations.iter().flat_map(|&id| list_controlling_rules(model, id)));
+    let mut rule_indexes = IndexSet::from_iter(destinations.iter().flat_map(|&id| model.list_controlling_rules(id)));
     let mut class_ids = IndexSet::default();
     for position in 0.. {
         let Some(&&index) = rule_indexes.get_index(position) else { break };
         for &destination in witnesses.list_destinations(model, index) {
             class_ids.extend(simulation.get_class(destination));
-            rule_indexes.extend(list_controlling_rules(model, destination));
+            rule_indexes.extend(model.list_controlling_rules(destination));
         }
     }
     if class_ids.is_empty() {
@@ -77,10 +57,15 @@ fn list_flipping_failures(
     }
     let routers = rule_indexes.iter().flat_map(|&&index| rules[index].list_routers(model));
     let routers = routers.filter(|&router| model.network().is_router_live(router)).unique().collect_vec();
-    let sweeper =
-        FailureSweeper::with_fixed_suppressions(simulation, &Vec::from_iter(class_ids), failures, Some(&routers));
+    let class_ids = Vec::from_iter(class_ids);
+    if model.bindings().find_session_overlay().is_some() {
+        return list_reranking_failures(simulation, (&class_ids, &routers), failures);
+    }
+    let witness_ids = class_ids.iter().map(|&class| simulation.classes().get_destinations(class)[0]).sorted_unstable();
+    let reheard = list_reheard_destinations(simulation.model(), &witness_ids.collect_vec(), failures);
+    let sweeper = FailureSweeper::with_fixed_model(simulation, &class_ids, failures, Some(&routers));
     let mut block = Block::new(simulation.model(), &simulation.graph);
-    let is_flipping = |&failure_index: &usize| {
+    let mut is_flipping = |&failure_index: &usize| {
         let tables = sweeper.list_changed_tables(failure_index);
         let get_table = |class| tables.get(&class).unwrap_or(simulation.get_table(class)).clone();
         !tables.is_empty()
@@ -105,7 +90,29 @@ fn list_flipping_failures(
                     .any(|&router| rule.is_suppressing(model, router) != (lacking.contains(&router) == needs_route))
             })
     };
-    (0..failures.len()).filter(is_flipping).collect()
+    (0..failures.len()).filter(|index| !reheard[*index].is_empty() || is_flipping(index)).collect()
+}
+
+/// Returns the indexes of the `failures` that may change the weight of one of `routers` in one of `class_ids`. Routes must
+/// cross iBGP sessions, so that the tables under a failure do not determine their weights.
+fn list_reranking_failures(
+    simulation: &Simulation,
+    (class_ids, routers): (&[ClassId], &[RouterId]),
+    failures: &[&Failure],
+) -> Vec<usize> {
+    if simulation.model().bindings().find_add_path_overlay().is_some() {
+        return (0..failures.len()).collect();
+    }
+    let (routers, mut indexes) = (HashSet::from_iter(routers), Vec::new());
+    for class_ids in class_ids.chunks(LANE_COUNT) {
+        let mut runner = Runner::new(simulation, class_ids, 1, None);
+        runner.records_reranked_routers = true;
+        let effects = runner.run_failures(failures).effects.into_iter();
+        indexes.extend(
+            effects.positions(|effect| effect.reranked_routers.iter().any(|(router, _)| routers.contains(router))),
+        );
+    }
+    indexes.into_iter().sorted_unstable().dedup().collect()
 }
 
 fn has_changed_path(model: &Model, [old, new]: [&Table; 2], router: RouterId) -> bool {
@@ -115,33 +122,4 @@ fn has_changed_path(model: &Model, [old, new]: [&Table; 2], router: RouterId) ->
     };
     std::iter::successors(Some(router), get_next_hop)
         .any(|router| old.get_selection(router) != new.get_selection(router))
-}
-
-impl Effect {
-    /// Makes the effect in `lane` the difference from the `intact` table to the `failed` one.
-    fn replace_lane(&mut self, lane: usize, tables: [&Table; 2]) {
-        self.changes.iter_mut().for_each(|change| change.lanes &= !(1 << lane));
-        self.ties.iter_mut().chain(&mut self.discards).for_each(|update| update.lanes &= !(1 << lane));
-        self.add_lane(lane, tables);
-        self.sort_entries();
-    }
-
-    /// As [`Self::replace_lane`] for a `lane` without an effect. The caller must then sort the entries.
-    pub(super) fn add_lane(&mut self, lane: usize, [intact, failed]: [&Table; 2]) {
-        let lanes: LaneMask = 1 << lane;
-        intact.for_each_differing_router(failed, |router| {
-            self.changes.push(SlotChange { router, slot: failed.find_slot(router), lanes });
-        });
-        for (updates, old, new) in
-            [(&mut self.ties, &intact.ties, &failed.ties), (&mut self.discards, &intact.discards, &failed.discards)]
-        {
-            let create_update = |bit| TieUpdate { bit, lanes, tied_lanes: if new.contains(bit) { lanes } else { 0 } };
-            updates.extend(old.list_differences(new).map(create_update));
-        }
-    }
-
-    pub(super) fn sort_entries(&mut self) {
-        self.changes.sort_by_key(|change| change.router);
-        [&mut self.ties, &mut self.discards].into_iter().for_each(|updates| updates.sort_by_key(|update| update.bit));
-    }
 }

@@ -2,12 +2,14 @@
 //!
 //! Lanes are independent, so one convergence can simulate another failure in each. See `journal/failure-sweeps.md`.
 
+mod corrections;
 mod dependencies;
 mod footprints;
 mod overlay;
 mod pairs;
 mod rounds;
 mod runner;
+mod sessions;
 mod watch;
 
 use crate::simd::{LaneMask, iterate_lanes};
@@ -48,7 +50,7 @@ struct Effect {
     ties: Vec<TieUpdate>,
     /// As `ties`, for the routers that discard. A bit is the id of a router.
     discards: Vec<TieUpdate>,
-    /// The routers whose weight may have changed. Only a search for pairs records them.
+    /// The routers whose weight may have changed. They are recorded only on request.
     reranked_routers: Vec<(RouterId, LaneMask)>,
 }
 
@@ -78,26 +80,29 @@ impl<'a> FailureSweeper<'a> {
         failures: &[&Failure],
         watched: Option<&[RouterId]>,
     ) -> Self {
-        if simulation.model().has_igp_dependent_routes() {
-            return Self { simulation, blocks: overlay::run_failures(simulation, class_ids, failures) };
-        }
-        let mut sweeper = Self::with_fixed_suppressions(simulation, class_ids, failures, watched);
-        sweeper.correct_dependent_classes(failures);
+        let mut sweeper = Self::with_fixed_model(simulation, class_ids, failures, watched);
+        sweeper.correct_effects(failures);
         sweeper
     }
 
-    /// As [`Self::for_routers`], but no failure changes where an `aggregate` or `advertise` rule suppresses its prefixes.
-    fn with_fixed_suppressions(
+    /// As [`Self::for_routers`], but failures change only arcs and IGP paths.
+    fn with_fixed_model(
         simulation: &'a Simulation,
         class_ids: &[ClassId],
         failures: &[&Failure],
         watched: Option<&[RouterId]>,
     ) -> Self {
-        let runners = class_ids
-            .chunks(LANE_COUNT)
-            .map(|class_ids| Runner::new(simulation, class_ids, LANE_COUNT / class_ids.len(), watched));
-        let blocks = runners.map(|runner| runner.run_failures(failures));
-        Self { simulation, blocks: blocks.collect() }
+        let bindings = simulation.model().bindings();
+        let run_block = |class_ids: &[ClassId]| match bindings.find_session_overlay() {
+            None => Runner::new(simulation, class_ids, LANE_COUNT / class_ids.len(), watched).run_failures(failures),
+            // Every effect is then a correction.
+            Some(bound) if bound.overlay.has_add_path => {
+                BlockEffects { class_ids: class_ids.to_vec(), effects: vec![Effect::default(); failures.len()] }
+            }
+            // All lanes share one IGP, and so one failure.
+            Some(_) => Runner::new(simulation, class_ids, 1, None).run_failures(failures),
+        };
+        Self { simulation, blocks: class_ids.chunks(LANE_COUNT).map(run_block).collect() }
     }
 
     /// Visits the selections that differ from the simulation's, for each class in ascending order of routers. Failed
@@ -159,10 +164,6 @@ impl<'a> FailureSweeper<'a> {
 impl crate::Model {
     /// Returns whether a failure changes a route only through a chain of changed routes of neighbors, to the same prefix.
     pub fn has_local_failures(&self) -> bool {
-        !self.has_igp_dependent_routes() && self.witnesses.is_none()
-    }
-
-    fn has_igp_dependent_routes(&self) -> bool {
-        self.bindings().overlay().is_some_and(|bound| bound.depends_on_failures())
+        self.witnesses.is_none() && self.bindings().overlay().is_none_or(|bound| !bound.depends_on_failures())
     }
 }

@@ -1,32 +1,50 @@
-//! Failures under an overlay with sessions or `within`. A failure then changes IGP distances or eliminations too, so each
-//! gets a model of its own, and the ordinary repair.
+//! The failures that change what routers hear under add-path: which routes `within` eliminates, or which exits they hear at all.
 
-use super::{BlockEffects, Effect, Failure};
-use crate::{ClassId, LANE_COUNT, Progress, Simulation};
+use super::Failure;
+use crate::Model;
+use foldhash::HashMap;
 use itertools::Itertools;
-use std::sync::Arc;
+use metaroute_network::{DestinationId, MutableIgp, RouterId, SessionRole};
 
-pub(super) fn run_failures(simulation: &Simulation, class_ids: &[ClassId], failures: &[&Failure]) -> Vec<BlockEffects> {
-    let (model, progress) = (simulation.model(), &Progress::default());
-    let representatives = class_ids.iter().map(|&class| simulation.classes().get_destinations(class)[0]).collect_vec();
-    let destinations = representatives.iter().copied().sorted_unstable().collect_vec();
-    // Successors inherit the packet tables that exist.
-    class_ids.iter().for_each(|&class| _ = simulation.get_table(class));
-    let intact = simulation.apply_model(model.clone(), &destinations, progress);
-    let create_block = |ids: &[ClassId]| BlockEffects { class_ids: ids.to_vec(), effects: Vec::new() };
-    let mut blocks = class_ids.chunks(LANE_COUNT).map(create_block).collect_vec();
-    for failure in failures {
-        let failed_model = model.with_failures(&failure.links, &failure.routers);
-        let failed = intact.apply_model(Arc::new(failed_model), &destinations, progress);
-        for (block, destinations) in blocks.iter_mut().zip(representatives.chunks(LANE_COUNT)) {
-            let mut effect = Effect::default();
-            for (lane, (&class, &destination)) in block.class_ids.iter().zip(destinations).enumerate() {
-                let failed_table = failed.find_table(destination).expect("it is simulated");
-                effect.add_lane(lane, [simulation.get_table(class), failed_table]);
-            }
-            effect.sort_entries();
-            block.effects.push(effect);
-        }
+/// Returns, for each of `failures`, those of the sorted `destinations` whose routes only a model with that failure can give.
+pub(super) fn list_reheard_destinations(
+    model: &Model,
+    destinations: &[DestinationId],
+    failures: &[&Failure],
+) -> Vec<Vec<DestinationId>> {
+    let (network, bindings) = (model.network(), model.bindings());
+    let Some(bound) = bindings.overlay().filter(|bound| bound.overlay.has_add_path && bound.depends_on_failures())
+    else {
+        return vec![Vec::new(); failures.len()];
+    };
+    if bound.uses_sessions {
+        return vec![destinations.to_vec(); failures.len()];
     }
-    blocks
+    // A failure only removes routes that eliminate others.
+    let eliminating =
+        destinations.iter().copied().filter(|&id| !model.find_eliminated_arcs(id).is_empty()).collect_vec();
+    let mut entering_arcs = HashMap::<_, Vec<_>>::default();
+    for &destination in &eliminating {
+        network
+            .list_entering_arcs(bindings, destination)
+            .for_each(|arc| entering_arcs.entry(arc).or_default().push(destination));
+    }
+    let is_reflector = |&router: &RouterId| {
+        network.get_incoming_arcs(router).iter().any(|&arc| network.find_session_role(arc) == Some(SessionRole::Client))
+    };
+    let mut partitions = MutableIgp::from_partitions(&bound.igp);
+    let mut list_destinations = |failure: &Failure| {
+        partitions.fail_arcs(failure.list_arcs(network));
+        let mut changes = partitions.list_changes();
+        let splits_igp =
+            changes.any(|(change, [_, distance])| distance.is_none() && !failure.routers.contains(&change.router));
+        if bound.may_use_sessions() && (splits_igp || failure.routers.iter().any(is_reflector)) {
+            return destinations.to_vec();
+        } else if splits_igp {
+            return eliminating.clone();
+        }
+        let destinations = failure.list_arcs(network).filter_map(|arc| entering_arcs.get(&arc)).flatten();
+        destinations.copied().sorted_unstable().dedup().collect()
+    };
+    failures.iter().map(|failure| list_destinations(failure)).collect()
 }

@@ -1,6 +1,7 @@
 //! Converges one block under each failure, and records the effects.
 
 use super::rounds::{RoundPlanner, Task};
+use super::sessions::SessionState;
 use super::watch::Watch;
 use super::{BlockEffects, Effect, Failure, SlotChange};
 use crate::block::{Block, RouteTester};
@@ -23,6 +24,7 @@ pub(super) struct Runner<'a> {
     /// By node: the lanes of the first copy in which a failure of its route matters.
     relevant_lanes: Vec<LaneMask>,
     watch: Option<Watch>,
+    sessions: Option<SessionState<'a>>,
     /// `None` if no router can discard in these classes.
     tester: Option<RouteTester<'a>>,
     pub(super) planner: RoundPlanner,
@@ -43,7 +45,7 @@ impl<'a> Runner<'a> {
         let mut block = Block::new(model, &graph);
         let lane_classes = class_ids.repeat(copy_count);
         block.load_classes(model, &graph, simulation.classes(), &lane_classes);
-        let tables = lane_classes.iter().map(|&class| Some(simulation.get_table(class).clone())).collect_vec();
+        let tables = lane_classes.iter().map(|&class| Some(simulation.tables[class.index()].clone())).collect_vec();
         block.restore_tables(model, &graph, &tables);
         block.converge(model, &graph);
         block.take_snapshot();
@@ -52,12 +54,10 @@ impl<'a> Runner<'a> {
             let arcs = model.network().get_incoming_arcs(router);
             (FIRST_ARC_SLOT..).zip(arcs).for_each(|(slot, &arc)| slots[arc.index()] = slot);
         }
-        let planner = RoundPlanner::new(simulation, class_ids);
+        let sessions = SessionState::new(simulation, class_ids, &mut block);
+        let planner = RoundPlanner::new(simulation, if sessions.is_some() { &[] } else { class_ids });
         let class_count = class_ids.len();
-        // A watch follows only the selected path of each router.
-        let watch = watched
-            .filter(|_| model.multipath().is_none())
-            .map(|routers| Watch::new((model, &graph), &block, class_count, routers));
+        let watch = watched.map(|routers| Watch::new((model, &graph), &block, &tables[..class_count], routers));
         let all_lanes = || vec![LaneMask::MAX >> (LANE_COUNT - class_count); graph.routers.len()];
         let relevant_lanes = watch.as_ref().map_or_else(all_lanes, |watch| watch.relevant_lanes.clone());
         let tester =
@@ -74,6 +74,7 @@ impl<'a> Runner<'a> {
             class_count,
             relevant_lanes,
             watch,
+            sessions,
             tester,
             planner,
             records_reranked_routers: false,
@@ -86,6 +87,13 @@ impl<'a> Runner<'a> {
         let mut effects = vec![Effect::default(); failures.len()];
         for (link, indexes) in self.group_failures(failures) {
             match link {
+                _ if self.sessions.is_some() => {
+                    for failure_index in indexes {
+                        let task = Task { failure_index, lanes: self.get_class_lanes(), first_lane: 0 };
+                        self.run_round(failures, &[task], &mut effects);
+                        self.block.revert_changes(self.model);
+                    }
+                }
                 None => {
                     let indexes = self.screen_failures(failures, indexes);
                     self.run_group(failures, select_all_lanes(&indexes), &mut effects);
@@ -112,7 +120,7 @@ impl<'a> Runner<'a> {
                 || failures[index].list_arcs(network).any(|arc| {
                     let (router, slot) = (network.get_receiver(arc), self.slots[arc.index()]);
                     let lanes = get_path_lanes(&self.graph, router);
-                    lanes != 0 && lanes & self.find_slot_lanes(router, slot) != 0
+                    lanes != 0 && lanes & (self.find_slot_lanes(router, slot) | watch.get_tie_lanes(arc)) != 0
                 })
         };
         let (mut required, screened): (Vec<_>, Vec<_>) = indexes.into_iter().partition(is_on_path);
@@ -126,7 +134,14 @@ impl<'a> Runner<'a> {
         self.run_group(failures, select_all_lanes(&screened), &mut effects);
         self.block.restore_snapshot(self.model);
         let changes_path = |change: &SlotChange| change.lanes & get_path_lanes(&self.graph, change.router) != 0;
-        required.extend(screened.into_iter().filter(|&index| effects[index].changes.iter().any(changes_path)));
+        let changes_branches = |update: &TieUpdate| {
+            let arc = self.graph.format.bundles.get_arc(update.bit);
+            let toggled_lanes = update.lanes & (update.tied_lanes ^ watch.get_tie_lanes(arc));
+            toggled_lanes & get_path_lanes(&self.graph, network.get_receiver(arc)) != 0
+        };
+        required.extend(screened.into_iter().filter(|&index| {
+            effects[index].changes.iter().any(changes_path) || effects[index].ties.iter().any(changes_branches)
+        }));
         required
     }
 
@@ -222,16 +237,47 @@ impl<'a> Runner<'a> {
     /// Converges under `tasks`, whose lanes are disjoint, and records what differs from the snapshot.
     fn run_round(&mut self, failures: &[&Failure], tasks: &[Task], effects: &mut [Effect]) {
         poll_cancellation();
-        let (network, mut lane_tasks) = (self.model.network(), [tasks[0]; LANE_COUNT]);
+        let network = self.model.network();
         self.failed_arcs.clear();
         for task in tasks {
             self.failed_arcs.extend(failures[task.failure_index].list_arcs(network).map(|arc| (arc, task.lanes)));
         }
-        tasks[1..].iter().for_each(|&task| iterate_lanes(task.lanes).for_each(|lane| lane_tasks[lane] = task));
         self.failed_arcs.sort_unstable();
         self.failed_arcs.dedup_by(|later, first| (first.0 == later.0).then(|| first.1 |= later.1).is_some());
+        if let Some(sessions) = &mut self.sessions {
+            sessions.fail_arcs((&mut self.block, &self.graph), &self.failed_arcs);
+        }
         self.block.converge_without(self.model, &mut self.graph, &self.failed_arcs);
+        match &mut self.sessions {
+            Some(sessions) => sessions.record_changes(
+                (&mut self.block, &self.graph),
+                &self.failed_arcs,
+                &mut effects[tasks[0].failure_index],
+            ),
+            None => self.record_changes(tasks, effects),
+        }
+        if self.records_reranked_routers {
+            for ((node, lanes), task) in
+                self.block.list_changes().flat_map(|change| tasks.iter().map(move |task| (change, task)))
+            {
+                let entry = (self.graph.routers[node as usize], lanes & task.lanes);
+                effects[task.failure_index].reranked_routers.extend((entry.1 != 0).then_some(entry));
+            }
+        }
+        if let Some(tester) = &self.tester {
+            let discards = self.block.list_changes().collect_vec().into_iter().map(|(node, lanes)| {
+                let router = self.graph.routers[node as usize];
+                let tied_lanes = tester.find_discards((&mut self.block, &self.graph), router, lanes);
+                TieUpdate { bit: router.0, lanes, tied_lanes }
+            });
+            record_updates(discards.collect(), tasks, effects, |effect| &mut effect.discards);
+        }
+    }
 
+    /// Records the slots and ties that `tasks` have changed.
+    fn record_changes(&mut self, tasks: &[Task], effects: &mut [Effect]) {
+        let (network, mut lane_tasks) = (self.model.network(), [tasks[0]; LANE_COUNT]);
+        tasks[1..].iter().for_each(|&task| iterate_lanes(task.lanes).for_each(|lane| lane_tasks[lane] = task));
         self.block.for_each_slot_change(self.model, |node, slot, mut lanes| {
             let router = self.graph.routers[node as usize];
             while let Some(task) = lane_tasks.get(lanes.trailing_zeros() as usize) {
@@ -241,14 +287,6 @@ impl<'a> Runner<'a> {
                 lanes &= !task.lanes;
             }
         });
-        if self.records_reranked_routers {
-            for ((node, lanes), task) in
-                self.block.list_changes().flat_map(|change| tasks.iter().map(move |task| (change, task)))
-            {
-                let entry = (self.graph.routers[node as usize], lanes & task.lanes);
-                effects[task.failure_index].reranked_routers.extend((entry.1 != 0).then_some(entry));
-            }
-        }
         let bundles = &self.graph.format.bundles;
         let arcs = self.block.list_changes().take_while(|_| !bundles.items.is_empty()).flat_map(|(node, lanes)| {
             bundles.list_adjacent_bits(network, self.graph.routers[node as usize]).map(move |bit| (bit, lanes))
@@ -256,14 +294,6 @@ impl<'a> Runner<'a> {
         let arcs = arcs.collect();
         let ties = self.block.find_ties((self.model, &self.graph), arcs);
         record_updates(ties, tasks, effects, |effect| &mut effect.ties);
-        if let Some(tester) = &self.tester {
-            let discards = self.block.list_changes().collect_vec().into_iter().map(|(node, lanes)| {
-                let router = self.graph.routers[node as usize];
-                let tied_lanes = tester.find_discards((&mut self.block, &self.graph), router, lanes);
-                TieUpdate { bit: router.0, lanes, tied_lanes }
-            });
-            record_updates(discards.collect(), tasks, effects, |effect| &mut effect.discards);
-        }
     }
 
     /// Makes `effect`, which is relative to the state after `first`, relative to the intact state, which the block has.

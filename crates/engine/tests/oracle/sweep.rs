@@ -87,13 +87,21 @@ fn check_random_failures(prepare_case: impl Fn(&mut RandomCase)) {
             pruned.for_each_change(index, |router, class, selection| {
                 _ = pruned_changes.insert((router, class), selection)
             });
-            for (&class, mut router) in itertools::iproduct!(&classes, watched) {
-                loop {
+            let mut pruned_ties = HashSet::new();
+            pruned.for_each_tie_change(index, |arc, class| _ = pruned_ties.insert((arc, class)));
+            for &class in &classes {
+                let (table, mut pending, mut visited) = (simulation.get_table(class), watched.to_vec(), HashSet::new());
+                while let Some(router) = pending.pop() {
                     let change = changes.get(&(router, class));
                     assert_eq!(pruned_changes.get(&(router, class)), change);
-                    let selection = change.copied().unwrap_or(simulation.get_table(class).get_selection(router));
-                    let Selection::Learned(arc) = selection else { break };
-                    router = case.network.get_sender(arc);
+                    let selection = change.copied().unwrap_or(table.get_selection(router));
+                    for &arc in case.network.get_incoming_arcs(router) {
+                        let is_toggled = tie_changes.contains(&(arc, class));
+                        assert_eq!(pruned_ties.contains(&(arc, class)), is_toggled);
+                        let is_used = selection == Selection::Learned(arc) || table.is_tie(arc) != is_toggled;
+                        pending
+                            .extend(Some(case.network.get_sender(arc)).filter(|&next| is_used && visited.insert(next)));
+                    }
                 }
             }
         }

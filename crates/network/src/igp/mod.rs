@@ -1,7 +1,10 @@
 //! The IGP of an overlay: the shortest paths from each internal router to each exit, as a link-state protocol computes them.
 
+mod failures;
+
 use crate::links::Graph;
 use crate::{ArcId, Network, RouterId};
+pub use failures::MutableIgp;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::sync::{Arc, OnceLock};
@@ -22,6 +25,7 @@ pub struct Igp {
 }
 
 /// The shortest paths to one exit.
+#[derive(Clone)]
 pub struct ExitTree {
     distances: Vec<u32>,
     /// By router: the index of its next hop among its incoming arcs. Of several, it is the first.
