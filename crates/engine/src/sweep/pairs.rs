@@ -13,6 +13,9 @@ use crate::{ClassId, Selection, Simulation, Table};
 use itertools::Itertools;
 use metaroute_network::{ArcId, Network, RouterId};
 
+/// First failures with this many partners move many paths, so the sizes of those are estimated again.
+const MIN_RESAMPLED_PARTNER_COUNT: usize = 1000;
+
 /// What one failure changes in the lanes of a [`PairBlock`].
 #[derive(Clone, Default)]
 pub struct LaneEffect {
@@ -75,16 +78,12 @@ impl PairBlock<'_> {
         let reranked_routers = effects.iter().map(|effect| &effect.reranked_routers[..]);
         let mut footprints = Footprints::new(self, failures, single_effects.iter().zip(reranked_routers));
 
-        let mut rounds = Vec::new();
         for (failure_index, failure) in failures.iter().enumerate() {
             let task = Task { failure_index, lanes: footprints.find_lanes(failure_index), first_lane: 0 };
-            let lanes =
-                runner.planner.queue_large_lanes(task, failure.list_arcs(network), |lanes| self.extend_lanes(lanes));
-            rounds.extend((lanes != 0).then(|| vec![Task { lanes, ..task }]));
+            runner.queue_task(failure, task, failure.list_arcs(network), |lanes| self.extend_lanes(lanes));
         }
-        rounds.extend(runner.planner.take_rounds());
         let mut effect = LaneEffect::default();
-        for tasks in rounds {
+        for tasks in runner.planner.take_rounds() {
             let partners = footprints.list_partners(tasks.iter().map(|task| (task.failure_index, task.lanes)));
             if partners.is_empty() {
                 continue;
@@ -98,7 +97,9 @@ impl PairBlock<'_> {
             let firsts = tasks.iter().map(select_effect).collect_vec();
             firsts.iter().for_each(|(.., effect)| state.toggle_bits(effect));
             visitor.set_first_failures(&firsts);
+            let intact_planner = (partners.len() >= MIN_RESAMPLED_PARTNER_COUNT).then(|| runner.resample_paths());
             runner.run_group(failures, partners.iter().copied(), &mut effects);
+            intact_planner.into_iter().for_each(|planner| runner.planner = planner);
             for (index, lanes) in partners {
                 runner.finish_effect(failures[index], lanes, &mut effects[index]);
                 state.take_effect(&mut effects[index], &mut effect);

@@ -3,10 +3,10 @@
 //! A link near the origin of one class carries its routes to every router, and nothing in the other lanes. A router costs
 //! the same whichever of its lanes change.
 
+use crate::Selection;
 use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
-use crate::{ClassId, Selection, Simulation};
 use foldhash::HashMap;
-use metaroute_network::ArcId;
+use metaroute_network::{ArcId, Network, RouterId};
 use std::cmp::Reverse;
 
 /// A set of sample routers, which are spread evenly over the network.
@@ -26,20 +26,28 @@ pub(super) struct Task {
     pub(super) first_lane: usize,
 }
 
+/// Tasks with disjoint lanes, which share one convergence.
+pub(super) type Round = smallvec::SmallVec<[Task; 4]>;
+
 pub(super) struct RoundPlanner {
     /// By arc and lane: the samples whose path has that arc.
     arc_samples: HashMap<ArcId, Box<[Samples; LANE_COUNT]>>,
     large_tasks: Vec<(Task, Samples)>,
+    /// Each with the router that selects its failed link, if it is one.
+    small_tasks: Vec<(Option<RouterId>, Task)>,
 }
 
 impl RoundPlanner {
-    pub(super) fn new(simulation: &Simulation, class_ids: &[ClassId]) -> Self {
-        let (network, mut arc_samples) = (simulation.model().network(), HashMap::<_, Box<[Samples; _]>>::default());
+    /// `get_selection` takes a lane below `lane_count`.
+    pub(super) fn new(
+        network: &Network,
+        lane_count: usize,
+        get_selection: impl Fn(RouterId, usize) -> Selection,
+    ) -> Self {
+        let mut arc_samples = HashMap::<_, Box<[Samples; _]>>::default();
         let routers = network.list_routers().step_by(network.router_count().div_ceil(Samples::BITS as usize));
-        for ((lane, &class), (sample, router)) in
-            itertools::iproduct!(class_ids.iter().enumerate(), routers.enumerate())
-        {
-            let find_arc = |router| match simulation.get_table(class).get_selection(router) {
+        for (lane, (sample, router)) in itertools::iproduct!(0..lane_count, routers.enumerate()) {
+            let find_arc = |router| match get_selection(router, lane) {
                 Selection::Learned(arc) => Some(arc),
                 _ => None,
             };
@@ -49,7 +57,7 @@ impl RoundPlanner {
                 arc_samples.entry(arc).or_insert_with(|| Box::new([0; LANE_COUNT]))[lane] |= 1 << sample
             });
         }
-        Self { arc_samples, large_tasks: Vec::new() }
+        Self { arc_samples, large_tasks: Vec::new(), small_tasks: Vec::new() }
     }
 
     /// Returns an estimate of the number of routes whose path has one of `arcs`, in an arbitrary unit.
@@ -87,10 +95,15 @@ impl RoundPlanner {
         remaining
     }
 
-    /// Removes the queued tasks. Each joins the round, among those with free lanes, that shares most of its routers.
-    pub(super) fn take_rounds(&mut self) -> Vec<Vec<Task>> {
+    /// Queues `task`, whose lanes have few changes. The links that one `router` selects in different lanes share a round.
+    pub(super) fn queue_small_task(&mut self, router: Option<RouterId>, task: Task) {
+        self.small_tasks.extend((task.lanes != 0).then_some((router, task)));
+    }
+
+    /// Removes the queued tasks. Each large one joins the round, among those with free lanes, that shares most of its routers.
+    pub(super) fn take_rounds(&mut self) -> Vec<Round> {
         self.large_tasks.sort_by_key(|(task, samples)| Reverse((samples.count_ones(), task.lanes.count_ones())));
-        let (mut rounds, mut contents) = (Vec::<Vec<Task>>::new(), Vec::<(LaneMask, Samples)>::new());
+        let (mut rounds, mut contents) = (Vec::<Round>::new(), Vec::<(LaneMask, Samples)>::new());
         for (task, samples) in self.large_tasks.drain(..) {
             let free = contents
                 .iter()
@@ -99,11 +112,21 @@ impl RoundPlanner {
             let best = free.min_by_key(|(_, (_, other))| (samples & !other).count_ones());
             let index = best.map_or(rounds.len(), |(index, _)| index);
             if index == rounds.len() {
-                rounds.push(Vec::new());
+                rounds.push(Round::new());
                 contents.push((0, 0));
             }
             rounds[index].push(task);
             contents[index] = (contents[index].0 | task.lanes, contents[index].1 | samples);
+        }
+        self.small_tasks.sort_by_key(|&(router, _)| router);
+        let (mut last_router, mut used_lanes) = (None, 0);
+        for (router, task) in self.small_tasks.drain(..) {
+            if router.is_none() || router != last_router || used_lanes & task.lanes != 0 {
+                (last_router, used_lanes) = (router, 0);
+                rounds.push(Round::new());
+            }
+            used_lanes |= task.lanes;
+            rounds.last_mut().expect("a round is open").push(task);
         }
         rounds
     }

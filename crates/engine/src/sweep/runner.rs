@@ -10,7 +10,7 @@ use crate::graph::Graph;
 use crate::simd::{LANE_COUNT, LaneMask, iterate_lanes};
 use crate::table::PROHIBITED_SLOT;
 use crate::ties::TieUpdate;
-use crate::{ClassId, FIRST_ARC_SLOT, Model, Simulation};
+use crate::{ClassId, FIRST_ARC_SLOT, Model, Selection, Simulation};
 use itertools::Itertools;
 use metaroute_network::{ArcId, LinkId, RouterId};
 use metaroute_policy::poll_cancellation;
@@ -55,7 +55,7 @@ impl<'a> Runner<'a> {
             (FIRST_ARC_SLOT..).zip(arcs).for_each(|(slot, &arc)| slots[arc.index()] = slot);
         }
         let sessions = SessionState::new(simulation, class_ids, &mut block);
-        let planner = RoundPlanner::new(simulation, if sessions.is_some() { &[] } else { class_ids });
+        let planner = plan_rounds((model, &graph), &block, class_ids.len());
         let class_count = class_ids.len();
         let watch = watched.map(|routers| Watch::new((model, &graph), &block, &tables[..class_count], routers));
         let all_lanes = || vec![LaneMask::MAX >> (LANE_COUNT - class_count); graph.routers.len()];
@@ -213,8 +213,7 @@ impl<'a> Runner<'a> {
             });
             let used_arcs = used_arcs.collect::<smallvec::SmallVec<[_; 16]>>().into_iter();
             if copy_count == 1 {
-                let lanes = self.planner.queue_large_lanes(task, used_arcs, |lanes| lanes);
-                rounds.extend((lanes != 0).then(|| vec![Task { lanes, ..task }]));
+                self.queue_task(failures[failure_index], task, used_arcs, |lanes| lanes);
             } else if task.lanes != 0 {
                 copied_tasks.push(((self.planner.compute_sort_key(used_arcs), first_node), task));
             }
@@ -228,6 +227,33 @@ impl<'a> Runner<'a> {
             self.run_round(failures, &tasks, effects);
             self.block.revert_changes(self.model);
         }
+    }
+
+    /// Queues the parts of `task` in the planner. `arcs` are at least the selected ones of `failure`. `extend_lanes` adds the
+    /// lanes that must be in the same round.
+    pub(super) fn queue_task(
+        &mut self,
+        failure: &Failure,
+        task: Task,
+        arcs: impl Iterator<Item = ArcId>,
+        extend_lanes: impl Fn(LaneMask) -> LaneMask,
+    ) {
+        if task.lanes == 0 {
+            return;
+        }
+        let lanes = self.planner.queue_large_lanes(task, arcs, &extend_lanes);
+        let ([link], []) = (&failure.links[..], &failure.routers[..]) else {
+            return self.planner.queue_small_task(None, Task { lanes, ..task });
+        };
+        let [router, neighbor] = link.arcs().map(|arc| self.model.network().get_receiver(arc));
+        let own_lanes = lanes & extend_lanes(self.find_slot_lanes(router, self.slots[link.arcs()[0].index()]));
+        self.planner.queue_small_task(Some(router), Task { lanes: own_lanes, ..task });
+        self.planner.queue_small_task(Some(neighbor), Task { lanes: lanes & !own_lanes, ..task });
+    }
+
+    /// Makes the planner follow the current paths. Returns the one that it had.
+    pub(super) fn resample_paths(&mut self) -> RoundPlanner {
+        std::mem::replace(&mut self.planner, plan_rounds((self.model, &self.graph), &self.block, self.class_count))
     }
 
     fn find_slot_lanes(&self, router: RouterId, slot: u32) -> LaneMask {
@@ -335,6 +361,12 @@ impl<'a> Runner<'a> {
             effect.discards.sort_by_key(|update| update.bit);
         }
     }
+}
+
+fn plan_rounds((model, graph): (&Model, &Graph), block: &Block, class_count: usize) -> RoundPlanner {
+    RoundPlanner::new(model.network(), class_count, |router, lane| {
+        Selection::from_slot(model.network(), router, block.get_slot(model, graph.get_node(router), lane))
+    })
 }
 
 fn select_all_lanes(indexes: &[usize]) -> impl Iterator<Item = (usize, LaneMask)> {
