@@ -80,7 +80,7 @@ impl PairBlock<'_> {
 
         for (failure_index, failure) in failures.iter().enumerate() {
             let task = Task { failure_index, lanes: footprints.find_lanes(failure_index), first_lane: 0 };
-            runner.queue_task(failure, task, failure.list_arcs(network), |lanes| self.extend_lanes(lanes));
+            runner.planner.queue_task(task, failure.list_arcs(network), |lanes| self.extend_lanes(lanes));
         }
         let mut effect = LaneEffect::default();
         for tasks in runner.planner.take_rounds() {

@@ -33,8 +33,7 @@ pub(super) struct RoundPlanner {
     /// By arc and lane: the samples whose path has that arc.
     arc_samples: HashMap<ArcId, Box<[Samples; LANE_COUNT]>>,
     large_tasks: Vec<(Task, Samples)>,
-    /// Each with the router that selects its failed link, if it is one.
-    small_tasks: Vec<(Option<RouterId>, Task)>,
+    small_tasks: Vec<Task>,
 }
 
 impl RoundPlanner {
@@ -73,16 +72,18 @@ impl RoundPlanner {
         (samples.count_ones().checked_ilog(MAX_SIZE_RATIO), samples.trailing_zeros())
     }
 
-    /// Queues the lanes of `task` in which the failed `arcs` carry many routes. Returns the other lanes.
+    /// Divides `task` by the number of routes that its failed `arcs` carry in each lane, and queues the parts.
     /// `extend_lanes` adds the lanes that must be in the same round.
-    pub(super) fn queue_large_lanes(
+    pub(super) fn queue_task(
         &mut self,
         task: Task,
         arcs: impl Iterator<Item = ArcId>,
         extend_lanes: impl Fn(LaneMask) -> LaneMask,
-    ) -> LaneMask {
+    ) {
         let mut rows = arcs.filter_map(|arc| self.arc_samples.get(&arc));
-        let Some(mut samples) = rows.next().map(|row| **row) else { return task.lanes };
+        let Some(mut samples) = rows.next().map(|row| **row) else {
+            return self.small_tasks.extend((task.lanes != 0).then_some(task));
+        };
         rows.for_each(|row| samples.iter_mut().zip(row.iter()).for_each(|(samples, other)| *samples |= other));
         let (counts, mut remaining) = (samples.map(Samples::count_ones), task.lanes);
         while let Some(max_count @ MIN_SAMPLE_COUNT..) = iterate_lanes(remaining).map(|lane| counts[lane]).max() {
@@ -92,12 +93,7 @@ impl RoundPlanner {
             self.large_tasks.push((Task { lanes, ..task }, union));
             remaining &= !lanes;
         }
-        remaining
-    }
-
-    /// Queues `task`, whose lanes have few changes. The links that one `router` selects in different lanes share a round.
-    pub(super) fn queue_small_task(&mut self, router: Option<RouterId>, task: Task) {
-        self.small_tasks.extend((task.lanes != 0).then_some((router, task)));
+        self.small_tasks.extend((remaining != 0).then_some(Task { lanes: remaining, ..task }));
     }
 
     /// Removes the queued tasks. Each large one joins the round, among those with free lanes, that shares most of its routers.
@@ -118,16 +114,7 @@ impl RoundPlanner {
             rounds[index].push(task);
             contents[index] = (contents[index].0 | task.lanes, contents[index].1 | samples);
         }
-        self.small_tasks.sort_by_key(|&(router, _)| router);
-        let (mut last_router, mut used_lanes) = (None, 0);
-        for (router, task) in self.small_tasks.drain(..) {
-            if router.is_none() || router != last_router || used_lanes & task.lanes != 0 {
-                (last_router, used_lanes) = (router, 0);
-                rounds.push(Round::new());
-            }
-            used_lanes |= task.lanes;
-            rounds.last_mut().expect("a round is open").push(task);
-        }
+        rounds.extend(self.small_tasks.drain(..).map(|task| smallvec::smallvec![task]));
         rounds
     }
 }

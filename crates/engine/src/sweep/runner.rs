@@ -201,7 +201,7 @@ impl<'a> Runner<'a> {
         effects: &mut [Effect],
     ) {
         let (network, copy_count) = (self.model.network(), self.block.classes().len() / self.class_count);
-        let (mut rounds, mut copied_tasks) = (Vec::new(), Vec::new());
+        let mut copied_tasks = Vec::new();
         for (failure_index, lanes) in indexes {
             let (mut task, mut first_node) = (Task { failure_index, lanes: 0, first_lane: 0 }, None);
             let used_arcs = failures[failure_index].list_arcs(network).filter(|&arc| {
@@ -213,42 +213,21 @@ impl<'a> Runner<'a> {
             });
             let used_arcs = used_arcs.collect::<smallvec::SmallVec<[_; 16]>>().into_iter();
             if copy_count == 1 {
-                self.queue_task(failures[failure_index], task, used_arcs, |lanes| lanes);
+                self.planner.queue_task(task, used_arcs, |lanes| lanes);
             } else if task.lanes != 0 {
                 copied_tasks.push(((self.planner.compute_sort_key(used_arcs), first_node), task));
             }
         }
         copied_tasks.sort_by_key(|&(key, _)| key);
-        rounds.extend(copied_tasks.chunks(copy_count).map(|tasks| {
-            let tasks = tasks.iter().zip((0..).step_by(self.class_count));
+        let class_count = self.class_count;
+        let rounds = copied_tasks.chunks(copy_count).map(|tasks| {
+            let tasks = tasks.iter().zip((0..).step_by(class_count));
             tasks.map(|(&(_, task), first_lane)| Task { lanes: task.lanes << first_lane, first_lane, ..task }).collect()
-        }));
-        for tasks in rounds.into_iter().chain(self.planner.take_rounds()) {
+        });
+        for tasks in rounds.chain(self.planner.take_rounds()) {
             self.run_round(failures, &tasks, effects);
             self.block.revert_changes(self.model);
         }
-    }
-
-    /// Queues the parts of `task` in the planner. `arcs` are at least the selected ones of `failure`. `extend_lanes` adds the
-    /// lanes that must be in the same round.
-    pub(super) fn queue_task(
-        &mut self,
-        failure: &Failure,
-        task: Task,
-        arcs: impl Iterator<Item = ArcId>,
-        extend_lanes: impl Fn(LaneMask) -> LaneMask,
-    ) {
-        if task.lanes == 0 {
-            return;
-        }
-        let lanes = self.planner.queue_large_lanes(task, arcs, &extend_lanes);
-        let ([link], []) = (&failure.links[..], &failure.routers[..]) else {
-            return self.planner.queue_small_task(None, Task { lanes, ..task });
-        };
-        let [router, neighbor] = link.arcs().map(|arc| self.model.network().get_receiver(arc));
-        let own_lanes = lanes & extend_lanes(self.find_slot_lanes(router, self.slots[link.arcs()[0].index()]));
-        self.planner.queue_small_task(Some(router), Task { lanes: own_lanes, ..task });
-        self.planner.queue_small_task(Some(neighbor), Task { lanes: lanes & !own_lanes, ..task });
     }
 
     /// Makes the planner follow the current paths. Returns the one that it had.
