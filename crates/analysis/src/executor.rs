@@ -10,7 +10,7 @@ use crate::failures::needs_search;
 use crate::job::TaskOutput;
 use crate::recheck::Rechecker;
 use crate::slice::{InventoryLayout, SliceLayout, list_base_destinations};
-use crate::sweep::{FailureScope, LoadCache, SweepOutput, search_slice, split_sweep_slice, sweep_slice};
+use crate::sweep::{FailureScope, LoadCache, SweepOutput, WorstPairs, search_slice, split_sweep_slice, sweep_slice};
 use crate::{
     Assertions, Base, BaseVersion, DiffRows, DryRun, Job, JobOutput, ModelCache, RecheckScope, Retention, Slice,
     SliceSet, SweepQuery, Task, compare_simulations,
@@ -145,9 +145,11 @@ impl Executor {
                 let slice = slices.iter().exactly_one().map_err(|_| {
                     AnalysisError::Internal(format!("a task of a sweep has several slices: {slices:?}"))
                 })?;
-                if worst_pairs.is_none() && !query.compare && needs_search(&RouterTable::new(&model), query)? {
-                    let destinations = self.list_destinations(state, &[], slices)?;
-                    let output = search_slice(model, (&destinations, slice.index == 0), (query, assertions), progress)?;
+                let is_searched = worst_pairs.as_ref().is_some_and(WorstPairs::is_complete);
+                if !is_searched && !query.compare && needs_search(&RouterTable::new(&model), query)? {
+                    let (destinations, search) =
+                        (self.list_destinations(state, &[], slices)?, worst_pairs.clone().unwrap_or_default());
+                    let output = search_slice(model, (slice, &destinations), (query, &search, assertions), progress)?;
                     return Ok(TaskOutput::PairSearch(output.into()).into());
                 }
                 let (destination_slice, failure_slice) = split_sweep_slice(&state.network, slice);

@@ -35,7 +35,7 @@ pub(crate) struct Case {
 pub(crate) fn count_sweep_slices(network: &Network, query: &SweepQuery, worst_pairs: Option<&WorstPairs>) -> usize {
     // The slices report an invalid query.
     let paired_count = list_paired_cases(&network.into(), query).map_or(0, |cases| cases.len());
-    if worst_pairs.is_none() && exceeds_listing(query, paired_count) {
+    if !worst_pairs.is_some_and(WorstPairs::is_complete) && exceeds_listing(query, paired_count) {
         return count_destination_slices(network);
     }
     let kind_count = list_kinds(query).filter(|&kind| !list_kind(&network.into(), kind).is_empty()).count();

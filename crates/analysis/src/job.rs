@@ -49,7 +49,7 @@ pub enum Task {
     /// Lists the candidates of one route.
     Explain(ExplainQuery),
     /// Simulates failures. A comparison and `only-change` need `base`, which has the same failures.
-    /// If it lists only the worst pairs, it first runs with no `worst_pairs`, and yields [`JobReport::NextTask`].
+    /// If it lists only the worst pairs, it starts with no `worst_pairs`, and each pass of the search yields [`JobReport::NextTask`].
     Sweep { query: SweepQuery, base: Option<Arc<Sources>>, assertions: Assertions, worst_pairs: Option<WorstPairs> },
     /// Lists every route that differs from `base`.
     FullDiff { base: Arc<Sources>, filter: DiffFilter },
@@ -212,8 +212,11 @@ impl JobOutput {
                 let results = intact.map(|intact| intact.finish(assertions, network).assertions).unwrap_or_default();
                 JobReport::Sweep(output.finish((query, worst_pairs.as_ref()), (assertions, results), network)?)
             }
-            (TaskOutput::PairSearch(output), Task::Sweep { query, base, assertions, .. }) => {
-                let (worst_pairs, assertions) = (Some(output.finish(query, network)?), assertions.clone());
+            (TaskOutput::PairSearch(output), Task::Sweep { query, base, assertions, worst_pairs }) => {
+                let (worst_pairs, assertions) = (
+                    Some(output.finish((query, &worst_pairs.clone().unwrap_or_default()), network)?),
+                    assertions.clone(),
+                );
                 JobReport::NextTask(Task::Sweep { query: query.clone(), base: base.clone(), assertions, worst_pairs })
             }
             (TaskOutput::FullDiff(rows), Task::FullDiff { .. }) => JobReport::FullDiff(rows),

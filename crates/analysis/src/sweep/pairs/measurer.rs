@@ -8,6 +8,7 @@ use crate::sweep::groups::Group;
 use crate::sweep::side::{CHANGE, Side};
 use crate::sweep::table_effect::TableEffect;
 use crate::sweep::traffic::{forward_rate, list_flows};
+use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
 use metaroute_engine::{Failure, LaneEffect, LaneMask, PairBlock, PairVisitor, Selection, iterate_lanes};
@@ -82,8 +83,10 @@ pub(super) struct Measurer<'a> {
     /// By failure: the lanes of the groups for which it has `single_terms`.
     single_lanes: Vec<LaneMask>,
     intact_loads: Vec<Term>,
-    /// The terms of single failures, then the interactions.
-    buffers: [TermBuffer; 2],
+    /// The terms of single failures, the interactions of the measures that are no loads, and those of loads.
+    buffers: [TermBuffer; 3],
+    /// Those whose interactions are recorded, unless all are.
+    measures: Option<&'a FixedBitSet>,
     sums: Sums,
     terms: Vec<Term>,
     flow_indexes: Vec<u32>,
@@ -92,7 +95,12 @@ pub(super) struct Measurer<'a> {
 
 impl<'a> Measurer<'a> {
     /// `groups` must fit in one block.
-    pub(super) fn new(side: &'a Side, groups: &'a [Group], failures: &'a [&'a Failure]) -> (Self, PairBlock<'a>) {
+    pub(super) fn new(
+        side: &'a Side,
+        groups: &'a [Group],
+        failures: &'a [&'a Failure],
+        measures: Option<&'a FixedBitSet>,
+    ) -> (Self, PairBlock<'a>) {
         let network = side.network();
         let mut block = PairBlock {
             simulation: &side.classes.simulations[0],
@@ -163,6 +171,7 @@ impl<'a> Measurer<'a> {
             single_lanes: vec![0; failures.len()],
             intact_loads,
             buffers: Default::default(),
+            measures,
             sums,
             terms: Vec::new(),
             flow_indexes: Vec::new(),
@@ -171,8 +180,8 @@ impl<'a> Measurer<'a> {
         (measurer, block)
     }
 
-    /// Returns the loads with no failure, the terms of single failures and the interactions.
-    pub(super) fn finish(self) -> (Vec<Term>, [TermBuffer; 2]) {
+    /// Returns the loads with no failure, and `buffers`.
+    pub(super) fn finish(self) -> (Vec<Term>, [TermBuffer; 3]) {
         (self.intact_loads, self.buffers)
     }
 
@@ -294,7 +303,11 @@ impl PairVisitor for Measurer<'_> {
                 single_terms.for_each(|&(measure, amount)| self.sums.add_term((measure, -amount)));
                 self.sums.take_terms(&mut self.terms);
                 let pair = [first_index.min(failure_index), first_index.max(failure_index)];
-                self.buffers[1].push_terms(pair.map(|index| index as u32), &self.terms);
+                self.terms
+                    .retain(|&(measure, _)| self.measures.is_none_or(|measures| measures.contains(measure as usize)));
+                let (harms, loads) = self.terms.split_at(self.terms.partition_point(|term| term.0 < FIRST_LOAD));
+                self.buffers[1].push_terms(pair.map(|index| index as u32), harms);
+                self.buffers[2].push_terms(pair.map(|index| index as u32), loads);
             } else {
                 self.sums.take_terms(&mut self.terms);
                 self.buffers[0].push_terms([failure_index as u32; 2], &self.terms);

@@ -4,6 +4,7 @@
 //! *interaction* that is zero for most pairs. Slices find those terms, and their merged output ranks all pairs. An ordinary sweep
 //! then describes the worst.
 
+mod loads;
 mod measurer;
 mod ranking;
 mod terms;
@@ -17,8 +18,10 @@ use crate::error::{AnalysisError, Result};
 use crate::failures::{Case, list_paired_cases};
 use crate::index::NetworkIndex;
 use crate::sparse_vector::SparseVector;
-use crate::{Assertions, LinkLoad, Progress, SweepQuery, WorstLoad};
+use crate::{Assertions, LinkLoad, Progress, Slice, SweepQuery, WorstLoad};
+use fixedbitset::FixedBitSet;
 use itertools::Itertools;
+use loads::{ArcLoad, LoadSearch};
 use measurer::{Measurer, count_lanes};
 use metaroute_engine::{LANE_COUNT, Model, Simulation};
 use metaroute_network::{ArcId, DestinationId, Network, Rate, to_mbps};
@@ -29,7 +32,11 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use terms::{TermBuffer, TermTable};
 
-/// The most bytes of interactions that one process holds. The output must fit in one message between controllers.
+/// The most load terms of one pass. Each takes about three bytes.
+const MAX_LOAD_TERM_COUNT: u64 = 160_000_000;
+/// A slice omits its load terms if they exceed its share of the limit by this factor.
+const MAX_SLICE_SKEW: u64 = 4;
+/// The most bytes of all terms. The output must fit in one message between controllers.
 const MAX_TERM_BYTES: usize = 960 << 20;
 
 /// Two indexes into [`list_paired_cases`], in ascending order.
@@ -44,19 +51,55 @@ const DROPPED_RATE: Measure = 1;
 const VIOLATIONS: Measure = 2;
 const FIRST_LOAD: Measure = 3;
 
-/// The result of a search.
+/// The result of a search, or its state between two passes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorstPairs {
     pub(crate) pairs: Vec<Pair>,
     pub(crate) loads: Vec<WorstLoad>,
+    max_load_term_count: u64,
+    /// `None` before the first pass.
+    load_search: Option<LoadSearch>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+impl WorstPairs {
+    /// Returns the state before a search in which no pass merges more than `max_load_term_count` interactions of loads.
+    pub fn new(max_load_term_count: u64) -> Self {
+        Self { pairs: Vec::new(), loads: Vec::new(), max_load_term_count, load_search: None }
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.load_search.as_ref().is_some_and(|search| search.bounds.is_empty())
+    }
+
+    /// Returns the measures whose interactions a pass after the first finds.
+    fn select_measures(&self) -> Option<FixedBitSet> {
+        let search = self.load_search.as_ref()?;
+        let bounds = &search.bounds[..search.count_next_arcs(self.max_load_term_count)];
+        Some(bounds.iter().map(|(load, _)| FIRST_LOAD as usize + load.arc.index()).collect())
+    }
+}
+
+impl Default for WorstPairs {
+    fn default() -> Self {
+        Self::new(MAX_LOAD_TERM_COUNT)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SearchOutput {
+    /// By arc, like the next two.
     intact_loads: SparseVector<Rate>,
+    /// The sum of the highest interaction of each slice.
+    max_interactions: SparseVector<Rate>,
+    term_counts: SparseVector<u64>,
     /// What each failure adds alone, as a pair of itself.
     singles: Vec<TermTable>,
-    interactions: Vec<TermTable>,
+    /// The interactions of the measures that are no loads.
+    harm_interactions: Vec<TermTable>,
+    /// `None` if they are too many.
+    load_interactions: Option<Vec<TermTable>>,
+    load_term_count: u64,
+    max_load_term_count: u64,
     /// Only the first slice has it.
     inventory: Option<Inventory>,
 }
@@ -69,11 +112,11 @@ struct Inventory {
     utilization_limits: Vec<UtilizationLimit>,
 }
 
-/// Measures all pairs of `query` for `destinations`.
+/// Runs the pass that follows `state` for the `destinations` of `slice`.
 pub(crate) fn search_slice(
     model: Arc<Model>,
-    (destinations, is_first_slice): (&[DestinationId], bool),
-    (query, assertions): (&SweepQuery, &Assertions),
+    (slice, destinations): (Slice, &[DestinationId]),
+    (query, state, assertions): (&SweepQuery, &WorstPairs, &Assertions),
     progress: &Progress,
 ) -> Result<SearchOutput> {
     let (table, index) = (RouterTable::new(&model), NetworkIndex::load(assertions, &model, None));
@@ -93,27 +136,43 @@ pub(crate) fn search_slice(
     let members = list_members(&prefixes, NEW, destinations);
     let sides = Side::create_sides(&versions, list_matches(&members), progress);
     let (side, failures) = (&sides[CHANGE], cases.iter().map(|case| &case.failure).collect_vec());
-    let groups = build_batches(&sides, &prefixes, members, &assertions.list_path_checks()).into_iter().concat();
-    let buffers = divide_into_blocks(side, &groups)?.into_par_iter().with_max_len(1).map(|groups| {
-        let (mut measurer, block) = Measurer::new(side, groups, &failures);
+    let measures = state.select_measures();
+    let check_indexes = if measures.is_none() { assertions.list_path_checks() } else { Vec::new() };
+    let groups = build_batches(&sides, &prefixes, members, &check_indexes).into_iter().concat();
+    let results = divide_into_blocks(side, &groups)?.into_par_iter().with_max_len(1).map(|groups| {
+        let (mut measurer, block) = Measurer::new(side, groups, &failures, measures.as_ref());
         block.visit_pairs(&failures, &mut measurer);
         measurer.finish()
     });
-    let (mut output, mut singles, mut interactions) = (SearchOutput::default(), Vec::new(), Vec::new());
-    for (intact_loads, [own_singles, own_interactions]) in buffers.collect::<Vec<_>>() {
-        output.intact_loads.add_entries(intact_loads.into_iter().map(|(measure, rate)| (measure - FIRST_LOAD, rate)));
-        singles.push(own_singles);
-        interactions.push(own_interactions);
+    let (intact_loads, buffers): (Vec<_>, Vec<_>) = results.unzip();
+    let (arc_count, measure_count) = (model.network().arc_count(), count_measures(model.network()));
+    let [singles, harms, loads] =
+        [0, 1, 2].map(|index| TermBuffer::build_table(buffers.iter().map(|buffers| &buffers[index]), measure_count));
+    let (mut max_interactions, mut term_counts) = (vec![0; arc_count], vec![0; arc_count]);
+    for (measure, amount) in loads.list_terms() {
+        let index = (measure - FIRST_LOAD) as usize;
+        (max_interactions[index], term_counts[index]) = (amount.max(max_interactions[index]), term_counts[index] + 1);
     }
-    let measure_count = count_measures(model.network());
-    [output.singles, output.interactions] =
-        [singles, interactions].map(|buffers| vec![TermBuffer::build_table(&buffers, measure_count)]);
-    output.inventory = is_first_slice.then(|| Inventory {
-        column_types: table.types.clone(),
-        capacities: index.load_capacities().to_vec(),
-        utilization_limits: assertions.list_utilization_limits(&index.checks),
-    });
-    Ok(output)
+    // The first pass has counted the terms of the others.
+    let (load_term_count, max_load_term_count) =
+        (term_counts.iter().sum(), if measures.is_none() { state.max_load_term_count } else { u64::MAX });
+    let share = (max_load_term_count / u64::from(slice.count)).saturating_mul(MAX_SLICE_SKEW).min(max_load_term_count);
+    let intact_loads = intact_loads.into_iter().flatten().map(|(measure, rate)| (measure - FIRST_LOAD, rate));
+    Ok(SearchOutput {
+        intact_loads: SparseVector::from_entries(intact_loads),
+        max_interactions: SparseVector::from_dense(max_interactions),
+        term_counts: SparseVector::from_dense(term_counts),
+        singles: vec![singles],
+        harm_interactions: vec![harms],
+        load_interactions: (load_term_count <= share).then(|| vec![loads]),
+        load_term_count,
+        max_load_term_count,
+        inventory: (slice.index == 0).then(|| Inventory {
+            column_types: table.types.clone(),
+            capacities: index.load_capacities().to_vec(),
+            utilization_limits: assertions.list_utilization_limits(&index.checks),
+        }),
+    })
 }
 
 fn count_measures(network: &Network) -> usize {
@@ -143,10 +202,17 @@ fn divide_into_blocks<'a>(side: &Side, mut groups: &'a [Group]) -> Result<Vec<&'
 impl SearchOutput {
     pub(crate) fn merge(&mut self, other: Self) -> Result<()> {
         self.intact_loads.add_entries(other.intact_loads.iter());
+        self.max_interactions.add_entries(other.max_interactions.iter());
+        self.term_counts.add_entries(other.term_counts.iter());
         self.singles.extend(other.singles);
-        self.interactions.extend(other.interactions);
+        self.harm_interactions.extend(other.harm_interactions);
+        self.load_term_count += other.load_term_count;
+        let tables = self.load_interactions.take().zip(other.load_interactions);
+        let tables = tables.filter(|_| self.load_term_count <= self.max_load_term_count);
+        self.load_interactions = tables.map(|(own, others)| own.into_iter().chain(others).collect());
         self.inventory = self.inventory.take().or(other.inventory);
-        if self.singles.iter().chain(&self.interactions).map(TermTable::count_bytes).sum::<usize>() > MAX_TERM_BYTES {
+        let tables = self.singles.iter().chain(&self.harm_interactions).chain(self.load_interactions.iter().flatten());
+        if tables.map(TermTable::count_bytes).sum::<usize>() > MAX_TERM_BYTES {
             let limit = MAX_TERM_BYTES >> 20;
             return Err(AnalysisError::Input(format!(
                 "the effects of these pairs exceed {limit} MiB; select fewer failures, or use fewer demands"
@@ -155,38 +221,58 @@ impl SearchOutput {
         Ok(())
     }
 
-    pub(crate) fn finish(self, query: &SweepQuery, network: &Network) -> Result<WorstPairs> {
+    /// Returns the state that follows `state`, with which the slices ran.
+    pub(crate) fn finish(
+        mut self,
+        (query, state): (&SweepQuery, &WorstPairs),
+        network: &Network,
+    ) -> Result<WorstPairs> {
         let Inventory { column_types, capacities, utilization_limits } =
             self.inventory.ok_or_else(|| AnalysisError::Internal("the first slice of a search is missing".into()))?;
-        let (cases, count) =
-            (list_paired_cases(&RouterTable { network, types: column_types }, query)?, query.get_worst_count());
+        let cases = list_paired_cases(&RouterTable { network, types: column_types }, query)?;
+        let (count, has_load_terms) = (query.get_worst_count(), self.load_interactions.is_some());
+        self.harm_interactions.extend(self.load_interactions.into_iter().flatten());
         let Rankings { totals, interactions } =
-            rank_pairs([&self.singles, &self.interactions], (cases.len(), count_measures(network)), count);
-        let (intact_loads, (harms, loads)) =
-            (self.intact_loads.to_dense(network.arc_count()), totals.split_at(FIRST_LOAD as usize));
-        let loads = network.list_arcs().zip(loads).filter_map(|(arc, ranking)| {
-            let (increase, pair) = ranking.iter().next()?;
-            let rate = intact_loads[arc.index()] + increase;
-            Some((capacities[arc.index()].map(|capacity| rate as f64 / capacity.max(1) as f64), rate, arc, pair))
-        });
-        let loads = loads.sorted_by(|left, right| {
-            (right.0, right.1).partial_cmp(&(left.0, left.1)).expect("a utilization is a number")
-        });
-        let loads = loads.collect_vec();
-        let busiest_checked = utilization_limits.iter().filter_map(|limit| {
-            loads.iter().find(|&&(_, _, arc, _)| limit.is_router_checked[network.get_receiver(arc).index()])
-        });
-        let load_pairs = loads.iter().take(count).chain(busiest_checked).map(|&(.., pair)| pair);
-        let pairs = harms.iter().chain(&interactions).flat_map(|ranking| ranking.iter().map(|(_, pair)| pair));
-        let describe_load = |&(utilization, rate, arc, pair): &(Option<f64>, Rate, ArcId, Pair)| {
+            rank_pairs([&self.singles, &self.harm_interactions], (cases.len(), count_measures(network)), count);
+        let (harms, increases) = totals.split_at(FIRST_LOAD as usize);
+        let intact_loads = self.intact_loads.to_dense(network.arc_count());
+        let raise_load =
+            |arc: ArcId, increase| ArcLoad::new(arc, intact_loads[arc.index()] + increase, capacities[arc.index()]);
+        let find_highest =
+            |arc: ArcId| increases[arc.index()].iter().next().map(|(rate, pair)| (raise_load(arc, rate), pair));
+
+        let (mut pairs, mut search) = (state.pairs.clone(), state.load_search.clone().unwrap_or_default());
+        if state.load_search.is_some() {
+            let searched = search.bounds.drain(..search.count_next_arcs(state.max_load_term_count));
+            search.found.extend(searched.filter_map(|(load, _)| find_highest(load.arc)));
+        } else {
+            pairs.extend(harms.iter().chain(&interactions).flat_map(|ranking| ranking.iter().map(|(_, pair)| pair)));
+            let (maxima, term_counts) =
+                (self.max_interactions.to_dense(network.arc_count()), self.term_counts.to_dense(network.arc_count()));
+            for (arc, ranking, maximum, term_count) in
+                itertools::izip!(network.list_arcs(), increases, maxima, term_counts)
+            {
+                // Without its terms, the ranking of an arc has the best sum of two single failures.
+                let bound = maximum + ranking.iter().next().map_or(0, |(increase, _)| increase);
+                match has_load_terms || term_count == 0 {
+                    true => search.found.extend(find_highest(arc)),
+                    false => search.bounds.extend((bound > 0).then(|| (raise_load(arc, bound), term_count))),
+                }
+            }
+        }
+        search.retain_highest(count, &utilization_limits, network);
+        pairs.extend(search.found.iter().filter(|_| search.bounds.is_empty()).map(|&(_, pair)| pair));
+        let describe_load = |&(ArcLoad { arc, rate, utilization }, pair): &(ArcLoad, Pair)| {
             let [router, neighbor] =
                 [arc, arc.reverse()].map(|arc| network.get_router_name(network.get_receiver(arc)).to_owned());
             let failure = Case::from_pair(&cases, pair).format_name(network);
             WorstLoad { link: LinkLoad { router, neighbor, load_mbps: to_mbps(rate), utilization }, failure }
         };
         Ok(WorstPairs {
-            pairs: pairs.chain(load_pairs).sorted_unstable().dedup().collect(),
-            loads: loads.iter().take(count).map(describe_load).collect(),
+            pairs: pairs.into_iter().sorted_unstable().dedup().collect(),
+            loads: search.found.iter().take(count).map(describe_load).collect(),
+            load_search: Some(search),
+            ..*state
         })
     }
 }

@@ -60,10 +60,9 @@ impl TermBuffer {
     }
 
     /// Returns the sums of `buffers`.
-    pub(super) fn build_table(buffers: &[Self], measure_count: usize) -> TermTable {
-        let records = buffers
-            .iter()
-            .flat_map(|buffer| buffer.records.iter().map(|(pair, range)| (*pair, &buffer.bytes[range.clone()])));
+    pub(super) fn build_table<'a>(buffers: impl Iterator<Item = &'a Self>, measure_count: usize) -> TermTable {
+        let records =
+            buffers.flat_map(|buffer| buffer.records.iter().map(|(pair, range)| (*pair, &buffer.bytes[range.clone()])));
         let (mut table, mut record, mut previous) = (Vec::new(), Vec::new(), [0; 2]);
         sum_records(records.sorted_unstable_by_key(|&(pair, _)| pair), measure_count, |pair, terms| {
             record.clear();
@@ -93,6 +92,10 @@ impl TermTable {
             measure_count,
             visit,
         );
+    }
+
+    pub(super) fn list_terms(&self) -> impl Iterator<Item = Term> {
+        self.list_records().flat_map(|(_, record)| decode_terms(record))
     }
 
     fn list_records(&self) -> impl Iterator<Item = (Pair, &[u8])> {

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use metaroute_analysis::*;
 use metaroute_engine::{Model, Simulation};
 use metaroute_policy::{Policy, compile};
-use metaroute_testing::create_rng;
+use metaroute_testing::{create_rng, for_each_seed};
 use rand::Rng;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,9 +32,17 @@ fn generate_configuration(seed: u64, has_discards: bool) -> Configuration {
 }
 
 fn run_sweep(configuration: &Configuration, worst: Option<u32>, assertions: &str) -> SweepReport {
+    continue_sweep(configuration, (worst, None), assertions)
+}
+
+fn continue_sweep(
+    configuration: &Configuration,
+    (worst, worst_pairs): (Option<u32>, Option<WorstPairs>),
+    assertions: &str,
+) -> SweepReport {
     let query = SweepQuery { pairs: Some("any".into()), worst, ..Default::default() };
     let assertions = Assertions::parse("intent.txt", assertions).unwrap();
-    let task = Task::Sweep { query, base: None, assertions, worst_pairs: None };
+    let task = Task::Sweep { query, base: None, assertions, worst_pairs };
     let job = Job { policy: configuration.build_policy(), task };
     let JobReport::Sweep(report) = run_job(&configuration.build_network(), &job, 1 + worst.unwrap_or(0) % 3).unwrap()
     else {
@@ -66,6 +74,21 @@ fn search_lists_the_pairs_that_do_most_harm() {
             assert_eq!(report.failure_count, complete.failure_count);
             assert_eq!(list_worst_amounts(&report, count as usize), list_worst_amounts(&complete, count as usize));
             assert!(report.failures.len() <= 7 * count as usize);
+        }
+    });
+}
+
+#[test]
+fn search_in_several_passes_gives_the_same_report() {
+    for_each_seed(8, |seed| {
+        let (configuration, assertions) = (generate_configuration(seed, false), "max utilization 90% from region=x");
+        for (count, max_term_count) in [(1, 0), (4, 2000)] {
+            let report =
+                continue_sweep(&configuration, (Some(count), Some(WorstPairs::new(max_term_count))), assertions);
+            assert_eq!(report, run_sweep(&configuration, Some(count), assertions));
+            let breaks_limit =
+                |report: &SweepReport| report.failures.iter().any(|impact| !impact.broken_assertions.is_empty());
+            assert_eq!(breaks_limit(&report), breaks_limit(&run_sweep(&configuration, None, assertions)));
         }
     });
 }
