@@ -66,6 +66,7 @@ as it was then; [the manual](../README.md#documentation) describes it now. [bugs
 - [Keeping assertions and sweeps out of a verdict's way](assertions-and-sweep-slices.md)
 - [Judging only the failures whose effect differs](equal-failure-effects.md)
 - [The worst of any two failures](two-failures.md)
+- [Sweeps under iBGP](sweeps-under-ibgp.md)
 
 ## Verdicts on a cluster
 

@@ -30,3 +30,35 @@ core-seconds over all slices. Under a policy that is not isotonic, an edit on a 
 The engine now keeps only the failures that are on a sender's path, or that change one. With 400
 assertions on 10,000 routers, an affected slice fell from 690–1,150 ms to 300–670 ms, and an unaffected one from 58 ms to 4 ms.
 An affected class is still swept again, for the same reason.
+
+With `multipath`, the screen follows every branch of a sender, and keeps a failure that changes a tie on one.
+
+## Why a sweep is not incremental
+
+Milliseconds for slice 20 of 128 of the BGP workload, about 160 classes, with links, routers and regions:
+
+| edit | verdict | with `--sweep` | with 400 `survives link` |
+|---|--:|--:|--:|
+| a prefix list; one session's preference for one AS | 2; 4 | 17; 16 | 2; 4 |
+| a rule for some prefixes; for one origin AS | 5; 13 | 572; 587 | 5; 16 |
+| the drain of a session; of a router | 11; 11 | 5,700; 9,300 | 144; 171 |
+
+One version of one class under all those failures costs 38 ms, and a class of a plain verdict 0.07 ms. Without isotonicity, a failure anywhere can
+improve a route at the edited link. So an exact method without stored results converges at least one version under each failure, which is 500 times the
+verdict. The middle row is each slice repeating the sweep of all affected classes, to learn which loads it must send.
+
+Where a sweep of links spends its 7.5 s, for 629 classes whose first origin is in one region:
+
+| links | number | seconds |
+|---|--:|--:|
+| in that region | 437 | 1.3 |
+| between regions | 342 | 1.5 |
+| of edge routers elsewhere | 13,117 | 2.3 |
+| others | 3,510 | 2.4 |
+
+| option | result |
+|---|---|
+| Share a round among the links that one router selects in different lanes (commit "Pack the links of one router into a round, and resample large first failures") | 7.3 s before and 7.2 s after, within the noise. Removed. |
+| Copy the base's effect where it is far from the edit | Not built. At most 1.4 times: the base's sweep and the judging remain. |
+| Store which failures change each router, and run only those | Not built. About 5 times, because the failures near an origin reach every edit. |
+| Store each class's changed selections, and repair them as tables | Not built. The only one that could reach the goal. About 140 KB a class, and a whole sweep after each event in force. |

@@ -59,8 +59,7 @@ Searching every chain for cycles would cost a pass over all routers. But the dis
 table lists the few *deflections* where it does not, and the search starts only there. Under a failure it also starts at the changed routers,
 so a sweep records no dead ends.
 
-**Sweeps.** The sweeper runs 32 failures in the lanes of one block, all with one model. Here a failure changes the model, so each
-failure gets its own and the ordinary repair.
+**Sweeps** first built a model for each failure. They now [repair the IGP in place](sweeps-under-ibgp.md).
 
 ## MED
 

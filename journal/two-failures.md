@@ -37,5 +37,28 @@ One run each on a shared AMD EPYC with two to three runnable threads for each co
 |---|--:|
 | 455 classes (3% of `carrier`), each link alone | 4.1 |
 | the same, all pairs of links | 90.7 |
+| all 15,052 classes, all pairs of links and each link alone, in 472 MB | 2,806 |
 
 The estimate was 10 to 30 single sweeps, and it took 22. The protocol is 64% of that, finding partners 4%, and measuring 3%.
+
+| change, each by itself on the 455 classes | CPU seconds |
+|---|--:|
+| none | 78.7 |
+| the links of one router share a round (removed again) | 76.8 |
+| then, sizes are estimated again under a first failure with 1,000 partners | 68.3 |
+
+A newly used link near an origin had seemed small, and so ran in a round with one lane.
+
+| 55 classes | CPU seconds |
+|---|--:|
+| links | 14.9 |
+| links, routers and groups | 45.8 |
+| links, with `reachable`, `max hops` and `valley-free` for all routes | 62.8 |
+| links, under the BGP policy | 25.7 |
+| links, under `multipath` by hop count | 39.7 |
+
+## Too many terms
+
+With `multipath`, a demand crosses about a hundred links, and each two of them interact on dozens of arcs. The terms of `carrier` would take tens of
+gigabytes. So a slice omits its load terms beyond a limit, and sends for each arc its highest interaction. Their sum bounds the arc's load. Further passes
+send the terms of only the arcs with the highest bounds, until no other can enter the report. Each pass repeats the search.
