@@ -88,6 +88,36 @@ fn search_finds_the_pairs_that_cut_off_a_router_and_overload_a_link() {
 }
 
 #[test]
+fn search_refuses_a_policy_with_an_aggregate() {
+    let policy = format!("policy example = filter({HOPS}) {{ aggregate 10.0.0.0/16 at true from true }}");
+    let directory = write_files(&[
+        ("routers.csv", "name a b c"),
+        ("links.csv", "router,neighbor a,b a,c b,c"),
+        ("destinations.csv", "prefix,router 10.0.0.0/16,a 10.0.1.0/24,b"),
+        ("policy.mr", &policy),
+    ]);
+    assert_eq!(run_in_directory(&directory, 0, "sweep policy.mr --pairs=any")["failure_count"], 15);
+    let error = run_in_directory(&directory, 2, "sweep policy.mr --pairs=any --worst=5");
+    assert!(error["error"].as_str().unwrap().contains("`aggregate`"), "{error}");
+}
+
+#[test]
+fn comparison_applies_both_failures_of_a_pair_to_the_base() {
+    // `d` loses its third path. The extra router shifts the ids of the base.
+    let links = "router,neighbor a,b a,c a,d b,d";
+    let changed = write_files(&[("routers.csv", "name a b c d"), ("links.csv", links)]);
+    let base = write_files(&[("routers.csv", "name a aa b c d"), ("links.csv", &format!("{links} c,d a,aa"))]);
+    let arguments = format!("sweep hops.mr --pairs=any --base-network={}", base.path().display());
+    let report = run_in_directory(&changed, 0, &arguments);
+    let count_lost_routes = |name: &str| {
+        let mut failures = report["failures"].as_array().unwrap().iter();
+        failures.find(|failure| failure["name"] == name).map(|failure| failure["lost_count"].clone())
+    };
+    assert_eq!(count_lost_routes("a d + router b"), Some(json!(1)));
+    assert_eq!(count_lost_routes("a b + router d"), None);
+}
+
+#[test]
 fn rounding_among_parallel_links_breaks_no_utilization_limit() {
     let [base, changed] = [(); 2].map(|()| {
         write_files(&[
