@@ -41,6 +41,8 @@ One run each on a shared AMD EPYC with two to three runnable threads for each co
 
 The estimate was 10 to 30 single sweeps, and it took 22. The protocol is 64% of that, finding partners 4%, and measuring 3%.
 
+On a quiet machine with 32 cores, the whole search takes 117 s (115 to 130 in three runs), 3,400 CPU seconds and 2.8 GB. So the cores are 90% busy.
+
 | change, each by itself on the 455 classes | CPU seconds |
 |---|--:|
 | none | 78.7 |
