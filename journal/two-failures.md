@@ -61,6 +61,7 @@ A newly used link near an origin had seemed small, and so ran in a round with on
 
 ## Too many terms
 
-With `multipath`, a demand crosses about a hundred links, and each two of them interact on dozens of arcs. The terms of `carrier` would take tens of
-gigabytes. So a slice omits its load terms beyond a limit, and sends for each arc its highest interaction. Their sum bounds the arc's load. Further passes
-send the terms of only the arcs with the highest bounds, until no other can enter the report. Each pass repeats the search.
+With `multipath`, a demand crosses many more links, and each two of them interact. A search of 455 classes took 811 MB instead of 329, so the terms of
+`carrier` would take many gigabytes. So a slice omits its load terms beyond a limit, and sends for each arc its highest interaction. Their sum bounds the arc's load. Further passes
+send the terms of only the arcs with the highest bounds, until no other can enter the report. Each pass repeats the search. The number of passes for all of `carrier` has
+not been measured.

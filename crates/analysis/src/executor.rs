@@ -145,7 +145,7 @@ impl Executor {
                 let slice = slices.iter().exactly_one().map_err(|_| {
                     AnalysisError::Internal(format!("a task of a sweep has several slices: {slices:?}"))
                 })?;
-                let is_searched = worst_pairs.as_ref().is_some_and(WorstPairs::is_complete);
+                let is_searched = worst_pairs.as_ref().and_then(WorstPairs::get_pairs).is_some();
                 if !is_searched && !query.compare && needs_search(&RouterTable::new(&model), query)? {
                     let (destinations, search) =
                         (self.list_destinations(state, &[], slices)?, worst_pairs.clone().unwrap_or_default());

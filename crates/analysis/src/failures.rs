@@ -2,7 +2,6 @@
 
 use crate::correspondence::match_arc;
 use crate::error::{AnalysisError, Result};
-use crate::sweep::{Pair, WorstPairs};
 use crate::{FailureKind, Slice, SweepQuery, format_count};
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -21,6 +20,9 @@ const MAX_LISTED_FAILURE_COUNT: usize = 1000;
 /// The value of [`SweepQuery::pairs`] that selects failures by their kind.
 const ANY_SELECTOR: &str = "any";
 
+/// Two indexes into [`list_paired_cases`], in ascending order.
+pub(crate) type Pair = [u32; 2];
+
 /// One failure of a sweep. `failure.routers` is sorted.
 pub(crate) struct Case {
     pub(crate) kind: FailureKind,
@@ -32,14 +34,14 @@ pub(crate) struct Case {
 }
 
 /// Returns the number of slices, each of which is some failures of some classes.
-pub(crate) fn count_sweep_slices(network: &Network, query: &SweepQuery, worst_pairs: Option<&WorstPairs>) -> usize {
+pub(crate) fn count_sweep_slices(network: &Network, query: &SweepQuery, worst_pairs: Option<&[Pair]>) -> usize {
     // The slices report an invalid query.
     let paired_count = list_paired_cases(&network.into(), query).map_or(0, |cases| cases.len());
-    if !worst_pairs.is_some_and(WorstPairs::is_complete) && exceeds_listing(query, paired_count) {
+    if worst_pairs.is_none() && exceeds_listing(query, paired_count) {
         return count_destination_slices(network);
     }
     let kind_count = list_kinds(query).filter(|&kind| !list_kind(&network.into(), kind).is_empty()).count();
-    let pair_link_count = worst_pairs.map_or(paired_count.pow(2), |worst| 2 * worst.pairs.len());
+    let pair_link_count = worst_pairs.map_or(paired_count.pow(2), |pairs| 2 * pairs.len());
     let failed_link_count = network.count_physical_links() * kind_count + pair_link_count;
     count_destination_slices(network) * failed_link_count.div_ceil(SLICE_FAILED_LINK_COUNT).max(1)
 }
@@ -75,14 +77,10 @@ fn list_kinds(query: &SweepQuery) -> impl Iterator<Item = FailureKind> {
 }
 
 /// Returns the single failures of `query`, then its pairs or else `worst_pairs`.
-pub(crate) fn list_cases(
-    table: &RouterTable,
-    query: &SweepQuery,
-    worst_pairs: Option<&WorstPairs>,
-) -> Result<Vec<Case>> {
+pub(crate) fn list_cases(table: &RouterTable, query: &SweepQuery, worst_pairs: Option<&[Pair]>) -> Result<Vec<Case>> {
     let paired = list_paired_cases(table, query)?;
     let pairs = match worst_pairs {
-        Some(worst) => worst.pairs.clone(),
+        Some(pairs) => pairs.to_vec(),
         None if exceeds_listing(query, paired.len()) => {
             return Err(AnalysisError::Input(format!(
                 "a comparison takes no `worst`, and pairs of at most {MAX_LISTED_FAILURE_COUNT} failures; {} are selected",

@@ -72,7 +72,9 @@ impl Job {
                 max_count.min((worker_count / replica_count) as usize)
             }
             Task::Explain(_) => 1,
-            Task::Sweep { query, worst_pairs, .. } => count_sweep_slices(network, query, worst_pairs.as_ref()),
+            Task::Sweep { query, worst_pairs, .. } => {
+                count_sweep_slices(network, query, worst_pairs.as_ref().and_then(WorstPairs::get_pairs))
+            }
             Task::FullDiff { filter, .. } => {
                 let destination_count = list_destinations_within(network, &filter.prefixes).count();
                 (destination_count * network.router_count()).div_ceil(FULL_DIFF_SLICE_PAIRS)

@@ -35,7 +35,7 @@ use metaroute_engine::Simulation;
 use metaroute_selector::RouterTable;
 pub(crate) use output::{SweepOutput, merge_option};
 pub use pairs::WorstPairs;
-pub(crate) use pairs::{Pair, SearchOutput, search_slice};
+pub(crate) use pairs::{SearchOutput, search_slice};
 use plan::Plan;
 use shared_loads::LoadSweep;
 pub(crate) use shared_loads::{FailureScope, LoadCache};
@@ -59,8 +59,10 @@ pub(crate) fn sweep_slice(
     let base_index = base.map(|base| NetworkIndex::load(assertions, base.model(), None));
     let other_network = base_network.filter(|base| !base.shares_state_with(network));
     let versions = std::iter::once((simulation, &index)).chain(base.zip(base_index.as_ref())).collect_vec();
-    let (cases, networks) =
-        (list_cases(&table, query, worst_pairs)?, versions.iter().map(|(simulation, _)| simulation.model().network()));
+    let (cases, networks) = (
+        list_cases(&table, query, worst_pairs.and_then(WorstPairs::get_pairs))?,
+        versions.iter().map(|(simulation, _)| simulation.model().network()),
+    );
     let demands = index.demands.clone();
     let base_demands = match other_network {
         Some(base_network) => DemandIndex::new(network, base_network, &versions[BASE].1.checks.tree).map(Arc::new),

@@ -96,7 +96,8 @@ impl SweepOutput {
         network: &Network,
     ) -> Result<SweepReport> {
         let table = RouterTable { network, types: self.column_types };
-        let (cases, limits) = (list_cases(&table, query, worst_pairs)?, self.utilization_limits);
+        let (cases, limits) =
+            (list_cases(&table, query, worst_pairs.and_then(WorstPairs::get_pairs))?, self.utilization_limits);
         for failure in self.failures.values_mut() {
             let shared_loads = std::mem::take(&mut failure.shared_loads);
             failure.loads[BASE].merge(shared_loads.clone());

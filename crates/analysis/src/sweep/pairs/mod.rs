@@ -15,7 +15,7 @@ use super::side::{CHANGE, Side};
 use crate::assertions::UtilizationLimit;
 use crate::diff::NEW;
 use crate::error::{AnalysisError, Result};
-use crate::failures::{Case, list_paired_cases};
+use crate::failures::{Case, Pair, list_paired_cases};
 use crate::index::NetworkIndex;
 use crate::sparse_vector::SparseVector;
 use crate::{Assertions, LinkLoad, Progress, Slice, SweepQuery, WorstLoad};
@@ -38,9 +38,6 @@ const MAX_LOAD_TERM_COUNT: u64 = 160_000_000;
 const MAX_SLICE_SKEW: u64 = 4;
 /// The most bytes of all terms. The output must fit in one message between controllers.
 const MAX_TERM_BYTES: usize = 960 << 20;
-
-/// Two indexes into [`list_paired_cases`], in ascending order.
-pub(crate) type Pair = [u32; 2];
 
 /// One of the three constants below, or the load of an arc.
 type Measure = u32;
@@ -67,8 +64,9 @@ impl WorstPairs {
         Self { pairs: Vec::new(), loads: Vec::new(), max_load_term_count, load_search: None }
     }
 
-    pub(crate) fn is_complete(&self) -> bool {
-        self.load_search.as_ref().is_some_and(|search| search.bounds.is_empty())
+    /// Returns `None` if the search needs another pass.
+    pub(crate) fn get_pairs(&self) -> Option<&[Pair]> {
+        self.load_search.as_ref()?.bounds.is_empty().then_some(&self.pairs)
     }
 
     /// Returns the measures whose interactions a pass after the first finds.
