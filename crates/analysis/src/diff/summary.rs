@@ -74,8 +74,8 @@ pub(crate) struct DiffOutput {
     routers: SparseVector<ChangeCounts>,
     links: SparseVector<i64>,
     prefix_groups: HashMap<IpNet, ChangeCounts>,
-    /// For each [`ChangeKind`], sorted by `change`.
-    traces: [Vec<(SampledChange, ChangeTrace)>; 3],
+    /// For each [`ChangeKind`], sorted by `change`. Each [`ChangeTrace`] stays encoded, because a merge drops nearly all.
+    traces: [Vec<(SampledChange, bytes::Bytes)>; 3],
     /// The result of [`Self::explain_samples`].
     samples: [Vec<ExplainedChange>; 3],
 }
@@ -113,8 +113,9 @@ impl DiffOutput {
     }
 
     pub(super) fn set_samples(&mut self, samplers: [Sampler; 3], trace_change: impl Fn(SampledChange) -> ChangeTrace) {
+        let encode_trace = |change| postcard::to_stdvec(&trace_change(change)).expect("each length is known").into();
         let trace_changes =
-            |sampler: Sampler| sampler.into_sorted_changes().into_iter().map(|change| (change, trace_change(change)));
+            |sampler: Sampler| sampler.into_sorted_changes().into_iter().map(|change| (change, encode_trace(change)));
         self.traces = samplers.map(|sampler| trace_changes(sampler).collect());
     }
 
@@ -125,9 +126,11 @@ impl DiffOutput {
     /// Must follow the last [`Self::merge`].
     pub(crate) fn explain_samples(&mut self, finder: &CauseFinder) {
         for (kind, traces, samples) in itertools::izip!(ChangeKind::ALL, &mut self.traces, &mut self.samples) {
+            let decode_trace = |bytes: &[u8]| postcard::from_bytes::<ChangeTrace>(bytes).expect("a slice has encoded it");
+            let traces = traces.drain(..).map(|(change, bytes)| (change, decode_trace(&bytes))).collect_vec();
             let causes =
                 finder.explain_traces(&traces.iter().map(|(change, trace)| (Some(trace), change.router)).collect_vec());
-            for ((change, trace), cause) in traces.drain(..).zip(causes) {
+            for ((change, trace), cause) in traces.into_iter().zip(causes) {
                 samples.push(ExplainedChange {
                     change,
                     route: finder.describe_sample(kind, &trace, change.router, cause),
