@@ -102,4 +102,6 @@ The contract does not require that. It constrains the routes that one side treat
 | The same, if the other edit is in an earlier step that an assignment overwrites | Built, and a test refuted it: the search removes the steps that all versions have, so it saw an effect that a later step erased. |
 | The same, if the other edit changes an operation at several uses of a definition | Chosen. Whoever wrote the exception put it before that use. |
 
-The effect is found by a second search, which compares the merge with the side that wins. An exception that repeats the base's value still conflicts, as the contract requires.
+The effect is found by a second search, which compares the merge with the side that wins. Fresh seeds of the random test found three faults in the first form: it accepted
+two new branches within the shared definition, an effect on an input that does not exist, and one behind a `prohibit`. Now the exception must have fewer uses, that input no
+uninterpreted condition, and the component no `prohibit`. An effect on a route that a `deny` rule drops still counts. An exception that repeats the base's value still conflicts, as the contract requires.

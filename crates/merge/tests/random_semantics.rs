@@ -132,13 +132,24 @@ fn check_random_merge(rules: &Rules, [local, deployed, faults]: &[Vec<Edit>; 3],
     if !versions.has_two_edits() || check_merge(versions, &policies[3], None).is_err() {
         return;
     }
-    let results =
+    let compute_results = |policies: &[Policy; 4]| {
         Vec::from_iter(itertools::iproduct!(0..4, 0..4, 0..=row_count.into(), PREFIXES).map(|(a, b, c, prefix)| {
             let compute =
                 |policy: &Policy| compute_weight(&Input { program: &policy.program, values: [a, b, c], prefix });
             ((a, b, c, prefix), policies.each_ref().map(compute))
-        }));
-    let differs_from_merge = |&side: &usize| results.iter().any(|(_, weights)| weights[side] != weights[3]);
+        }))
+    };
+    let mut results = compute_results(&policies);
+    results.retain(|&(_, weights)| !is_correct(weights, &[]));
+    if results.is_empty() {
+        return;
+    }
+    // An effect on the component counts even if a `deny` rule then drops the route.
+    let unfiltered = compute_results(&policies.each_ref().map(|policy| {
+        let text = policy.sources.files["a.mr"].as_str().replace("deny link.b == 2", "deny false");
+        compile(&Sources::from_text("a.mr", text)).unwrap()
+    }));
+    let differs_from_merge = |&side: &usize| unfiltered.iter().any(|(_, weights)| weights[side] != weights[3]);
     let winners = [1, 2].into_iter().filter(differs_from_merge).collect_vec();
     for (input, weights) in results {
         let texts = policies.iter().map(|policy| &policy.sources.files["a.mr"]).format("\n\n");

@@ -572,19 +572,23 @@ fn route_rules_merge_unless_both_sides_change_those_of_one_prefix() {
 
 #[test]
 fn an_edit_of_a_shared_definition_merges_with_an_exception_that_leaves_it_an_effect() {
-    let create_base = |rows| {
+    let create_base = |rows: &str| {
         format!(
             "let group = if link.d > 500 then set 250 else set 300 let x = if n.b in [9] then set 0 else match n.a {{ {rows} _ => keep }}"
         )
     };
     let (shared, single) = (create_base("1 => group, 2 => group,"), create_base("1 => group,"));
+    let rows = (1..40).map(|row| format!("{row} => group,")).join("\n");
+    let long = create_base(&rows).replace("in [9]", "in [9] or n.c == 1");
     for (base, exception, is_conflict) in [
+        (&long, ("1 => ", "1 => if link.d == 7 then set 255 else "), false),
         (&shared, ("1 => ", "1 => if link.d == 7 then set 255 else "), false),
         (&shared, ("[9]", "[9, 8]"), false),
         (&shared, ("1 => group", "1 => set 255"), false),
         // It treats its routes as the base does, so they must get the new value.
         (&shared, ("1 => ", "1 => if link.d == 7 then set 300 else "), true),
         (&shared, ("x = ", "x = if n.a < 3 then set 255 else "), true),
+        (&shared, ("group = ", "group = if link.d == 7 then set 255 else "), true),
         (&single, ("1 => ", "1 => if link.d == 7 then set 255 else "), true),
     ] {
         assert_replacements(base, [("set 300", "set 265"), exception], is_conflict);

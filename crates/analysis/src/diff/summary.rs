@@ -126,7 +126,8 @@ impl DiffOutput {
     /// Must follow the last [`Self::merge`].
     pub(crate) fn explain_samples(&mut self, finder: &CauseFinder) {
         for (kind, traces, samples) in itertools::izip!(ChangeKind::ALL, &mut self.traces, &mut self.samples) {
-            let decode_trace = |bytes: &[u8]| postcard::from_bytes::<ChangeTrace>(bytes).expect("a slice has encoded it");
+            let decode_trace =
+                |bytes: &[u8]| postcard::from_bytes::<ChangeTrace>(bytes).expect("a slice has encoded it");
             let traces = traces.drain(..).map(|(change, bytes)| (change, decode_trace(&bytes))).collect_vec();
             let causes =
                 finder.explain_traces(&traces.iter().map(|(change, trace)| (Some(trace), change.router)).collect_vec());

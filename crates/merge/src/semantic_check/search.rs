@@ -15,6 +15,7 @@ type Counterexample<'a> = (Input<'a>, [Vec<Step<'a>>; 4]);
 #[derive(Clone, Copy)]
 pub(super) enum Goal<'s> {
     Violation(Scope),
+    /// The edit has an effect for an input that is known to exist.
     Effect(&'s OverriddenEdit),
 }
 
@@ -53,6 +54,7 @@ impl<'a, 's> Search<'a, 's> {
                 Progress::Incorrect if !self.matches_goal(&comparison) => {}
                 Progress::Incorrect => {
                     if let Some(input) = self.solver.find_input(assumptions, self.subject.is_extension)?
+                        && !(matches!(self.goal, Goal::Effect(_)) && input.assumptions.is_approximate)
                         && !self.is_allowed_override(&comparison)?
                     {
                         return Ok(Some((input, comparison.steps)));
@@ -84,7 +86,8 @@ impl<'a, 's> Search<'a, 's> {
             return Ok(is_allowed);
         }
         let mut search = Search::new(self.solver, self.subject, Goal::Effect(&edit));
-        let is_allowed = edit.has_several_uses(component)
+        let is_allowed = !component.has_prohibition()
+            && edit.is_wider_than_winner(component)
             && search.find_counterexample(edit.compare_with_winner(&self.subject.comparison))?.is_some();
         self.overrides.insert(edit, is_allowed);
         Ok(is_allowed)
