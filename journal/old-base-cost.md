@@ -27,7 +27,7 @@ The base is 20 versions old. The figures are from single runs, whose repeats dif
 | 1. A placement for each version. One cache by address for all passes. Traces for any RPKI table. Links are bound once. | 464 | 425 | 250 | 2,710 | 383 | 136 |
 | 2. The search splits a `match` in one pass, and proves recurring steps once. Lists are compared only with their own versions. A `bgpq4` refresh is parsed where it changed. | 339 | 304 | 246 | 710 | 369 | 157 |
 | 3. Followers check the merges. Versions share the index of the definitions. | 176 + 219 | 163 + 167 | 133 + 127 | 250 + 560 | 270 + 318 | 145 |
-STEP4
+| 4. Route maps are reused. Tables are built in ascending order. | 150 + 202 | 156 + 188 | 131 + 144 | 250 + 690 | 262 + 347 | 98 |
 
 The steps were measured in these groups, because a build took 5 to 9 minutes. The call graphs give the parts by themselves, in ms for one edit:
 
@@ -62,4 +62,35 @@ A follower can only confirm. The leader repeats a check that failed or took 1.5 
 - We expected the checks of list edits to be slow because of the rows. A third of the time compared the RPKI table with a customer's list of 250,000 prefixes, to no use.
 - We expected the copying of moved rules to dominate the compiler. It was 5%. Its cost was in the passes that followed.
 
-RUNS
+## Runs on 136 machines
+
+The whole target, with 136 workers of one core and three controllers of four. Each column is one run on other machines. Those of the second were slower, and those of the
+third faster. The third also has faster workers' code, so only the leader's share of its gain is due to these steps. In it, the digests of the base and of two edits equal the reference's.
+
+| seconds | before | step 3 | step 4 |
+|---|--:|--:|--:|
+| one verdict, the median of each set of 10 | 0.41, 0.55 | 0.46, 0.35 | 0.26, 0.26 |
+| the same after a colleague's rollout | 0.52 | 0.38 | 0.30 |
+| the slowest of 20 | 3.3 | 3.9 | 2.0 |
+| the same on an old base, for each burst | 3.4, 4.0 | 4.7, 2.6, 2.6 | 3.1, 1.9, 1.6 |
+| the CPU time of the leader for such a burst | 9.4 | 5.7 to 7.2 | 4.0 to 5.3 |
+| the slowest of 20 on 20 bases | | 5.6, of which the clients read files for 3 | 2.8 |
+| the slowest of 20 with a worker paused; with the leader killed | 6.7; 6.4 | | 2.9; 5.6 |
+| 20 rollouts; the CPU time of the leader | 13.3; 17.1 | 14.2; 12.6 | 11.8; 7.7 |
+
+Before, the wide edit of the first old-base burst was refused as a conflict. Now it is merged and simulated, and ends that burst.
+
+Where the time goes in the third run, in seconds:
+
+| burst | slowest verdict | half, 90% and all of the workers are done | a worker is busy; idle | CPU time of the leader |
+|---|--:|--:|--:|--:|
+| on the newest base | 1.96 | 1.45, 1.59, 1.85 | 1.11; 0.58 | 4.3 |
+| on an old base, with the wide edit | 3.05 | 2.37, 2.65, 2.93 | 1.84; 0.86 | 4.8, and 4.0 on the followers |
+| on an old base | 1.89 | 1.59, 1.64, 1.79 | | 5.3 |
+| on an old base | 1.59 | 1.34, 1.35, 1.41 | | 4.0 |
+| on 20 bases | 2.79 | 2.26, 2.35, 2.59 | 1.60; 0.81 | 6.5 |
+
+- The wide edit reaches the workers after 0.85 s and takes 2.1 s there. Merging the results of the others slows its compilation.
+- With the leader killed, 1.5 s pass until there is another. The wide edit then waits 1.2 s, is compiled in 0.5 and simulated in 1.85. The other 19 end within 4.3 s.
+- One verdict, in ms without the workers: read 20, send 30, compile 33, prove 5, merge 4, plan 12, queue 4, judge 16, store 20.
+- In the second run, a burst cost the leader's machine 2.0 s before the dispatch, 2.3 for the results and 0.75 for the tunnel.
