@@ -165,6 +165,14 @@ fn removed_session_is_the_cause_although_its_routers_share_a_link() {
 }
 
 #[test]
+fn sessions_are_the_cause_if_a_router_no_longer_hears_an_exit_with_add_path() {
+    let [old, new] = [ALIGNED, "fjord,isle,peer\nfjord,glen,client"].map(write_line);
+    let policy = write_policy(&new, &NEAREST.replace("best", "all"));
+    let report = run_json(0, &[&"simulate", &policy, &"--network", &new.path(), &"--base-network", &old.path()]);
+    assert_contains(&report["diff"]["samples"][0]["cause"].to_string(), "the iBGP sessions no longer carry the route");
+}
+
+#[test]
 fn missing_announcement_column_is_an_error_beside_a_column_that_the_policy_does_not_read() {
     let network = write_line(ALIGNED);
     let policy = write_policy(&network, &format!("filter({FEWEST}) {{ deny receive route.path has 64510 }}"));

@@ -27,6 +27,8 @@ enum Cause {
     MissingPrefix(usize),
     MissingLink(usize),
     MissingSession(usize),
+    /// The rules of reflection stop the path, or routes follow sessions on only one side.
+    OtherSessions(usize),
     MissingOrigination(usize),
     NewRouter,
     Prohibited(usize, Span),
@@ -262,10 +264,13 @@ impl CauseFinder {
         if !list_origin_routers(network, destination).any(|router| Some(router) == origin) {
             return Err(Cause::MissingOrigination(side));
         }
+        let program = &self.evaluators[side].policy.program;
+        let overlay_span = program.find_overlay().map(|(_, id)| program.attributes[id].span);
         self.evaluators[side].evaluate_path(destination, &path).map_err(|prohibition| {
             match self.evaluators[side].is_elimination(prohibition) {
                 true => Cause::Eliminated(side),
                 false if prohibition == metaroute_network::SESSION_WITHDRAWAL => Cause::MissingLink(side),
+                false if Some(prohibition.span) == overlay_span => Cause::OtherSessions(side),
                 false => Cause::Prohibited(side, prohibition.span),
             }
         })
@@ -301,6 +306,8 @@ fn describe_cause(cause: Cause, [base, changed]: &[Arc<PathEvaluator>; 2]) -> St
         Cause::MissingPrefix(_) => "the prefix is new".into(),
         Cause::MissingLink(NEW) => "a link or router on the old path is removed".into(),
         Cause::MissingLink(_) => "a link or router on the new path is new".into(),
+        Cause::OtherSessions(NEW) => "the iBGP sessions no longer carry the route along the old path".into(),
+        Cause::OtherSessions(_) => "the iBGP sessions now carry the route along the new path".into(),
         Cause::MissingSession(NEW) => "an iBGP session on the old path is removed".into(),
         Cause::MissingSession(_) => "an iBGP session on the new path is new".into(),
         Cause::MissingOrigination(NEW) => "the origination of the old path is removed".into(),
