@@ -62,3 +62,6 @@ Where a sweep of links spends its 7.5 s, for 629 classes whose first origin is i
 | Copy the base's effect where it is far from the edit | Not built. At most 1.4 times: the base's sweep and the judging remain. |
 | Store which failures change each router, and run only those | Not built. About 5 times, because the failures near an origin reach every edit. |
 | Store each class's changed selections, and repair them as tables | Not built. The only one that could reach the goal. About 140 KB a class, and a whole sweep after each event in force. |
+
+On a local cluster of 4 workers with one thread each, in one run on a loaded machine, four edits of a session's traffic engineering took 0.2 to 0.9 s.
+With `--sweep`, three took 1.6 to 2.5 s, and one had no result after 25 s.
