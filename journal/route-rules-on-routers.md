@@ -17,6 +17,10 @@ compare the kernel's tables of FRR 8.4.4 and BIRD 2.0.12 with the simulation on 
 
 I expected `max_prefixes` to agree on a dual-stack link. FRR counts and closes each family's session by itself, and the model closes the link. The manual lists that.
 
+With seed 9 of the random test, in most runs, one of two routers with the same aggregate had valid contributors and did not originate it. I guessed at a
+lost count, but configuring the aggregate again did not help. FRR 8.4 skips an aggregate if it has already received an equal one. `origin incomplete`, which the
+route map resets, makes the two differ for that comparison.
+
 ## BIRD
 
 A filter cannot read another prefix, which was the reason for the refusal. A recursive static route can: it follows the best route to its next hop.

@@ -306,7 +306,9 @@ impl<'a> Writer<'a> {
                 self.static_routes
                     .push(format!("{} route {prefix} blackhole {OWN_DISCARD_DISTANCE}\n", family.get_keyword()));
             }
-            self.family_lines[family as usize].push(format!("{command} {prefix} route-map {name}"));
+            // FRR 8.4 creates no aggregate if it has received an equal one. It compares the origin code before the route map resets it.
+            let option = if command == "network" { "" } else { " origin incomplete" };
+            self.family_lines[family as usize].push(format!("{command} {prefix} route-map {name}{option}"));
         }
         Ok(())
     }

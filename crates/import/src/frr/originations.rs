@@ -98,7 +98,8 @@ pub(super) fn list_own_routes<'a>(
         };
         let route_map = match *options {
             [] => None,
-            ["route-map", name] => Some(route_maps.read_route_map(name, statement)),
+            // The model compares no origin code.
+            ["route-map", name] | ["route-map", name, "origin", _] => Some(route_maps.read_route_map(name, statement)),
             _ => {
                 statement.mark(UNSUPPORTED);
                 continue;
