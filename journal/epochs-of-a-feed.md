@@ -52,3 +52,31 @@ These changes act only on a cluster, and were measured together:
 | Share the comparison of unchanged prefixes between the two states | After the changes above, following paths is a minor part of the second comparison; listing destinations for `survives` and counting the diff were larger. After a day of this feed no prefix is unchanged. |
 | Confirm only the destinations that an event and the edit share | Loads, route counts and the scopes of a review are sums over all destinations, and findings with examples cannot be subtracted. |
 | Acknowledge events only once workers have warmed up | It hides the cost from verdicts by adding it to every injection. |
+
+## Results on a cluster
+
+Three controllers and four workers ran the BGP workload on 8 cores of a quiet 32-core machine. Each cell is the range of three runs, in seconds: the median of single
+requests, and the slowest of a burst. Each column has the same edits. The new build ran beside four other clusters and the old one beside one, which favors the old.
+
+| | no feed, before | no feed | feed, before | feed | feed, after 2.6 million events |
+|---|---|---|---|---|---|
+| one verdict | 0.13 to 0.14 | 0.15 to 0.16 | 0.33 to 0.42 | 0.24 to 0.27 | 0.30 to 0.42 |
+| 20 verdicts | 2.2 to 3.0 | 2.0 to 2.4 | 4.3 to 5.0 | 3.3 to 4.0 | 5.3 (one run) |
+| one rollout | 0.42 to 0.48 | 0.37 to 0.48 | 0.56 to 0.61 | 0.56 to 0.70 | not reached |
+| 20 rollouts | 4.8 to 5.1 | 5.6 to 6.4 | 6.0 to 7.0 | 8.0 to 10.7 | not reached |
+| longest wait of an event | | | 1.1 to 1.2 | 1.1 to 1.2 | 0.4 beside verdicts |
+
+A day of events loads and converges in 106 to 111 s, and the runs ended at 150 s. The goal of 1.5 times is missed: a verdict takes 1.5 to 1.8 times as long beside a new feed, and 2 to 2.7 times after a day.
+The slowest of 20 rollouts is later than before, with and without a feed. Its median is not, so the burst now takes two batches. We have not found which change did that.
+
+## What stands in the way
+
+After a day, every class is converged and compared in both states, and the state with events has more classes. With no new epoch, a share then takes 131 ms, of which 30 are without events.
+A new epoch adds 50 to 70 ms: one block from empty tables, and linear passes over the packet classes, the prefix tree and the selections of the assertions.
+The running network takes a tenth of each worker's core for the feed.
+
+A new backbone link changes weights on most paths, although few next hops. Its `network update` took 10 s on 4 cores with no events, and 19 small rollouts that arrived 2 s
+later ended after 15 to 18 s. An inventory with other destinations still replays all events in force on each node.
+
+Under 30 arrivals a second on 4 cores that the clients share, two runs answered 32,000 and 35,600 verdicts an hour, against 27,300 and 33,200 for 20 clients. The third answered 14,000, and clients
+reported a silent controller. Admission follows the upload, so it cannot limit the cost of the clients' connections.
