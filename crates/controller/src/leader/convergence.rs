@@ -96,9 +96,12 @@ impl Leader {
     }
 
     fn record_quiescence(&mut self, totals: &Totals, active: Configuration) {
-        let (connectivity, route_change_count) = (self.get_connectivity(), self.take_route_change_count(&active));
+        let (connectivity, has_restart) = (self.get_connectivity(), self.has_restarted_host());
+        let route_change_count = self.take_route_change_count(&active);
         let monitor = &mut self.monitor;
+        // A host that continues from its stored routes changes none.
         let cause = monitor.find_cause(&active, &connectivity, route_change_count > 0);
+        let cause = cause.or(has_restart.then_some(ConvergenceCause::Recovery));
         let start_time = monitor.disturbance_time.take().unwrap_or(self.now);
         if cause.is_some() || monitor.configuration.as_ref() != Some(&active) {
             (monitor.convergence_time, monitor.end_time) = (self.now - start_time, self.now);
@@ -116,6 +119,14 @@ impl Leader {
             });
         }
         (monitor.configuration, monitor.connectivity) = (Some(active), Some(connectivity));
+    }
+
+    /// Whether a shard has another incarnation than in the last quiescent state.
+    fn has_restarted_host(&self) -> bool {
+        self.monitor.route_change_counts.iter().any(|(&shard, &(incarnation, _))| {
+            let status = self.roster.get_worker(shard).and_then(|worker| self.registry.get_status(worker));
+            status.is_some_and(|status| status.incarnation != incarnation && self.list_serving().contains_key(&shard))
+        })
     }
 
     /// Returns the route changes since the last quiescent state. A process counts from the start of a configuration.
