@@ -68,7 +68,7 @@ and raised the build from 60 to 277 s.
 
 A block of the whole target has 5,000 small pages, more than the TLB has entries, and 13% of the kernel's samples waited at a prefetch. With huge pages for the whole heap, in two pairs
 of simultaneous runs, a share of a wide edit took 4.2 and 4.3 s instead of 4.8 and 5.0. The routes of a block now request them. They are written in full and reused, so neither
-cost above applies. Where the kernel's default is `always`, the process still disables huge pages altogether.
+cost above applies. `simulate` with three threads took 56 CPU seconds instead of 63, in one pair of runs. Where the kernel's default is `always`, the process still disables huge pages altogether.
 
 ## What is left
 

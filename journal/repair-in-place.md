@@ -50,7 +50,7 @@ A sender cannot offer if it has no route, if its next hop is the receiver, or if
 - That an audited route costs a third of a turn everywhere. A prepend changes few lanes of many stubs, where restoring dominates. The larger budget kept those lanes out of the packed
   second attempt, and the edit took twice as long as with withdrawals. The smaller first budget regains part of that.
 - That one exchange rate between a repair and a run fits all policies. With narrow routes, the drain of a region took 9.4 s against 6.1. The rate now follows the width of a route,
-  and following the slots counts as a cost.
+  and following the slots counts as a cost. It then took 6.8 s against 7.5.
 
 ## Not covered
 

@@ -19,15 +19,16 @@ The guess was duplicated work by the three holders of a share. Repetitions were 
 | A refreshed prefix list sorted all prefixes of the share. | Only those in a /16 of a changed entry. |
 | Edits withdrew whole subtrees. | [Repair in place](repair-in-place.md). |
 
-The first three and the first version of the last, in single runs on a machine with 100 to 150 runnable threads:
+Single runs on a machine with 100 to 150 runnable threads. The middle column has the first three changes and the first version of the last. In the last column, workers also hold no
+sources, and a share no longer moves to an outdated copy. Catching those up had been a fifth of the burst on an old base.
 
-| core-seconds of the job threads | before | after |
-|---|--:|--:|
-| 10 single verdicts | 78 | 36 |
-| a burst | 129 | 77 |
-| a burst on an old base | 132 | 58 |
-| the workers' system time in the first burst | 55 | 17 |
-| the largest worker's peak, GiB | 3.0 | 1.9; 2.2 beside a dead worker |
+| core-seconds of the job threads | before | first step | all |
+|---|--:|--:|--:|
+| 10 single verdicts | 78 | 36 | 21 |
+| a burst | 129 | 77 | 60 |
+| a burst on an old base | 132 | 58 | 34 |
+| the workers' system time in the first burst | 55 | 17 | 10 |
+| the largest worker's peak in GiB, after a burst beside a dead worker | 3.0 | 2.2 | 1.8 |
 
 The thread count was not measured alone. These were, in CPU milliseconds for one share on one thread:
 
@@ -50,7 +51,7 @@ Fewer or compact copies of the bases were not built. A share's tables are 65 MB,
 
 ## What remains
 
-- **The wide edit.** It was 3.3 to 4.1 s of a burst of 4.8 s on the quiet machine. Dense blocks ran there at half the speed that they have on a few cores, while small edits ran as
+- **The wide edit.** It was 3.3 to 4.1 s of a burst of 4.8 s on the quiet machine, before the last step of the repair in place. Dense blocks ran there at half the speed that they have on a few cores, while small edits ran as
   fast. That points to the memory system: see the bytes of a block in [stepped edges](stepped-edges.md#left).
 - **Background work after a first rollout** is 3.4 runs from empty tables: two copies, the recheck of the own share, and an eighth of all three.
 - **A dense comparison** is scalar. On a provider's full table, an edit that moves a tenth of all routes takes 3.4 s to converge and 8.4 s to compare, of which 2 s are covering classes of other
