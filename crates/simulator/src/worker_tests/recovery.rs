@@ -212,6 +212,29 @@ fn a_worker_with_a_full_disk_applies_nothing_and_does_not_block_its_peers() {
 }
 
 #[test]
+fn a_download_skips_the_peers_that_a_partition_has_silenced() {
+    let mut cluster = Cluster::new(0, load_policy("rasmark"), create_network(80, 60), 5);
+    cluster.leader.commit_epoch(|Intent { network, placement, .. }| {
+        let owners = Vec::from_iter((0..80).map(|index| metaroute_protocol::ShardId(1 + index % 5)));
+        *placement = place_routers(network, 1..=5, &metaroute_protocol::Placement::from_owners(vec![owners]));
+    });
+    cluster.run_seconds(2);
+    assert_eq!(cluster.get_status(WorkerId(5)).connected_peers.len(), 4);
+    // Worker 5 learns that every peer has the new version, but none gets its requests.
+    cluster.cuts.extend((LEADER.0..=4).map(|receiver| (5, receiver)));
+    cluster.leader.propose_version(Intent { policy: load_policy("delay-first"), ..cluster.leader.get_intent() });
+    cluster.leader.commit_proposal();
+    cluster.run_for(std::time::Duration::from_millis(600));
+    assert_eq!(cluster.get_status(WorkerId(5)).stored_version, 1);
+    cluster.cuts.clear();
+    cluster.partition_nodes(&[LEADER.0, 1, 2, 3], &[4, 5]);
+    cluster.run_seconds(3);
+    assert_eq!(cluster.get_status(WorkerId(5)).stored_version, 2);
+    cluster.run_seconds(3);
+    cluster.assert_serving(&[WorkerId(4), WorkerId(5)]);
+}
+
+#[test]
 fn a_side_that_has_a_manifest_but_not_its_blobs_continues_on_the_stored_one() {
     let mut cluster = Cluster::start_converged();
     let stored = cluster.leader.directive.manifest.clone();

@@ -105,6 +105,11 @@ impl Peers {
         self.peers.iter().filter(|(_, peer)| peer.session.is_established()).map(|(&id, peer)| (id, peer.stored))
     }
 
+    /// Whether peer `id` has echoed a message within the last two periods of heartbeats.
+    pub(super) fn is_responsive(&self, now: Duration, id: WorkerId) -> bool {
+        !self.peers[&id].session.is_silent(now, 2 * self.failure_timeout / MIN_HEARTBEATS_PER_TIMEOUT)
+    }
+
     pub(super) fn get_address(&self, id: WorkerId) -> String {
         self.peers[&id].address.to_string()
     }

@@ -144,7 +144,12 @@ impl Session {
     }
 
     pub(super) fn has_expired(&self, now: Duration, timeout: Duration) -> bool {
-        now >= self.progress_time + timeout || self.has_lag(now, timeout * MAX_LAG_FACTOR)
+        self.is_silent(now, timeout) || self.has_lag(now, timeout * MAX_LAG_FACTOR)
+    }
+
+    /// Whether no new echo has arrived for `duration`.
+    pub(super) fn is_silent(&self, now: Duration, duration: Duration) -> bool {
+        now >= self.progress_time + duration
     }
 
     /// Whether a message may have been unacknowledged for `lag`.

@@ -158,12 +158,14 @@ impl Worker {
         }
     }
 
-    /// Lists the peers that have stored `blob`, then the relays if it is large, then the leader.
+    /// Lists the responsive peers that have stored `blob`, then the relays if it is large, then the leader.
     fn list_sources(&self, blob: BlobId) -> Vec<Source> {
         let desired = &self.replica.desired;
         let is_committed = desired.list_active_blobs().any(|id| id == blob);
-        let holders =
-            self.peers.list_connected().filter(|&(_, stored)| is_committed && stored == desired.get_position());
+        // A session outlasts the start of a partition, and each silent source would cost a longer timeout.
+        let holders = self.peers.list_connected().filter(|&(id, stored)| {
+            is_committed && stored == desired.get_position() && self.peers.is_responsive(self.now, id)
+        });
         let mut peers: Vec<_> = holders.map(|(id, _)| Relay { id, address: self.peers.get_address(id) }).collect();
         for relay in self.transfers.relays.iter().filter(|_| blob.length > MAX_DIRECT_LENGTH) {
             if !peers.contains(relay) {
