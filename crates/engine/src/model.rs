@@ -209,7 +209,10 @@ impl BoundPolicy {
             }
         };
         let bindings = match base {
-            Some(base) if Arc::ptr_eq(&base.policy, &policy) => bindings,
+            // A prefix that is withdrawn on a session does not count toward its `max_prefixes`.
+            Some(base) if Arc::ptr_eq(&base.policy, &policy) && base.network.has_same_session_withdrawals(&network) => {
+                bindings
+            }
             _ => (network.close_sessions(&bindings, policy.declarations(), || &policy.load_policy().program)?)
                 .map_or(bindings, Arc::new),
         };

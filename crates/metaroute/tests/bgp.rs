@@ -279,6 +279,17 @@ fn session_over_its_prefix_limit_carries_no_route() {
 }
 
 #[test]
+fn withdrawal_on_a_session_counts_toward_its_prefix_limit_at_once() {
+    let directory = copy_example("external-neighbors", "links.csv", |text| text.replace("1,4,", "1,3,"));
+    let events = "withdraw 198.18.1.0/24 birch north\nwait\nannounce 198.18.1.0/24 birch north";
+    let (policy, events) = (directory.path().join("policy.mr"), write_file(&directory, "events.txt", events));
+    let report = run_json(0, &[&"simulate", &policy, &"--network", &directory.path(), &"--events", &events]);
+    let [closed, opened, closed_again] =
+        [0, 1, 2].map(|index| report["phases"][index]["routed_count"].as_u64().unwrap());
+    assert!(opened > closed && closed_again == closed, "{closed} {opened} {closed_again}");
+}
+
+#[test]
 fn never_fails_with_an_announcement_that_no_neighbor_makes() {
     let base = get_repository_path("examples/external-neighbors/policy.mr");
     for (marker, expected) in [

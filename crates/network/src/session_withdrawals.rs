@@ -28,6 +28,12 @@ impl Network {
         !self.faults.session_withdrawals.is_empty()
     }
 
+    /// `other` must have the same routers and destinations.
+    pub fn has_same_session_withdrawals(&self, other: &Self) -> bool {
+        self.faults.shares_value_with(&other.faults)
+            || self.faults.session_withdrawals == other.faults.session_withdrawals
+    }
+
     /// Yields the arcs over which `destination` is withdrawn.
     #[inline]
     pub fn list_withdrawn_arcs(&self, destination: DestinationId) -> impl Iterator<Item = ArcId> + Clone {

@@ -17,9 +17,11 @@ fn apply_random_event(rng: &mut TestRng, network: &mut Network) {
     let arc = ArcId(rng.random_range(0..network.arc_count() as u32));
     let [router, neighbor] = [network.get_receiver(arc), network.get_sender(arc)].map(|id| network.get_router_name(id));
     let number = rng.random_range(1..7);
-    let event = match rng.random_range(0..4) {
+    let prefix = network.prefixes()[rng.random_range(0..network.prefixes().len())];
+    let event = match rng.random_range(0..5) {
         0 => format!("link-down {router} {neighbor}"),
         1 => format!("link-set {router} {neighbor} max_prefixes={number} cost={number}"),
+        2 => format!("withdraw {prefix} {neighbor} {router}"),
         _ => format!("announce 10.0.{number}.0/24 {neighbor} as_path={number} communities=1:2"),
     };
     network.apply(&event.parse().unwrap()).unwrap();
