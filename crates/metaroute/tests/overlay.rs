@@ -283,6 +283,17 @@ fn unsafe_overlay_is_rejected_with_a_network_that_oscillates() {
 }
 
 #[test]
+fn overlays_that_select_differently_are_not_compatible() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let add_path = NEAREST.replace("best", "all");
+    let base = write_policy(&directories[0], &add_path);
+    for (body, is_compatible) in [(add_path.as_str(), true), (MINIMAL, false), (FEWEST, false)] {
+        let report = run_json(0, &[&"check", &write_policy(&directories[1], body), &"--base", &base]);
+        assert_eq!(report["is_compatible"], is_compatible, "{body}");
+    }
+}
+
+#[test]
 fn sessions_that_do_not_fit_the_policy_are_refused() {
     for (body, sessions, message) in [
         (NEAREST, ALIGNED, "\"fjord\" reflects for \"glen\", but reflectors that rank by IGP distance can oscillate"),

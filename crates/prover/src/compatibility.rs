@@ -24,7 +24,11 @@ use crate::summary::Effect;
 /// Returns `None` if `policy` is proved compatible with `base`, and otherwise a warning at the culprit in `policy`.
 pub fn find_incompatibility(policy: &Policy, base: &Policy) -> Option<DiagnosticReport> {
     let [new, old] = [policy, base].map(Version::new);
-    let cause = find_order_difference(&new, &old).or_else(|| Some((None, find_proof_gap(&new, &old)?.to_owned())));
+    let cause = find_order_difference(&new, &old).or_else(|| {
+        let has_other_overlay = new.format_overlay() != old.format_overlay();
+        let reason = has_other_overlay.then_some("its `overlay` has another `advertise` or `within`");
+        Some((None, reason.or_else(|| find_proof_gap(&new, &old))?.to_owned()))
+    });
     cause.map(|(component, reason)| {
         let span = component.map_or(policy.body_span, |id| policy.program.components[id].span);
         let message = format!("`{}` is not proved compatible with the base: {reason}", policy.name);
@@ -115,11 +119,18 @@ impl Version<'_> {
         let invariant = &self.decision.invariant;
         let (program, ids) = (&self.policy.program, self.policy.algebra.components.clone());
         let mut lines = ids.clone().map(|id| self.format_order(id)).collect_vec();
+        lines.extend(self.format_overlay());
         lines.extend(invariant.format_with_names(program, |id| id.to_string()));
         if !self.decision.holds_for_any_members && !self.is_safe_for_any_members(invariant, self.policy) {
             lines.extend(ids.filter_map(|id| self.format_members(id)));
         }
         lines.join("\n")
+    }
+
+    /// What an overlay selects by, apart from the order of the weights.
+    fn format_overlay(&self) -> Option<String> {
+        let (overlay, _) = self.policy.program.find_overlay()?;
+        Some(format!("add-path {}, {:?}", overlay.has_add_path, overlay.within))
     }
 
     fn format_value(&self, id: ComponentId, value: Value) -> String {

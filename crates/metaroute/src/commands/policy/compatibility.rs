@@ -19,6 +19,8 @@ pub(super) struct Compatibility {
     is_compatible: bool,
     incompatibility: Option<DiagnosticReport>,
     mixed_counterexample: Option<MixedCounterexample>,
+    #[serde(skip)]
+    has_overlay: bool,
 }
 
 impl Compatibility {
@@ -29,13 +31,17 @@ impl Compatibility {
         if let Some((example, directory)) = mixed_counterexample.as_ref().zip(directory) {
             write_network(&example.files, example, directory)?;
         }
-        Ok(Self { is_compatible: incompatibility.is_none(), incompatibility, mixed_counterexample })
+        let has_overlay = policy.program.find_overlay().is_some();
+        Ok(Self { is_compatible: incompatibility.is_none(), incompatibility, mixed_counterexample, has_overlay })
     }
 
     pub(super) fn render_report(&self, counterexample_directory: Option<&Path>) -> String {
         let Some(incompatibility) = &self.incompatibility else {
-            return "compatible: every network settles without loops, whichever of the two versions each router runs."
-                .to_owned();
+            // Whether packets loop under an overlay depends on the sessions.
+            let loops = if self.has_overlay { "" } else { " without loops" };
+            return format!(
+                "compatible: every network settles{loops}, whichever of the two versions each router runs."
+            );
         };
         let example = counterexample_directory.map(|directory| match &self.mixed_counterexample {
             Some(example) => format!("Wrote a counterexample network to {}.\n{example}", directory.display()),
