@@ -78,7 +78,8 @@ third faster. The third also has faster workers' code, so only the leader's shar
 | the slowest of 20 with a worker paused; with the leader killed | 6.7; 6.4 | | 2.9; 5.6 |
 | 20 rollouts; the CPU time of the leader | 13.3; 17.1 | 14.2; 12.6 | 11.8; 7.7 |
 
-Before, the wide edit of the first old-base burst was refused as a conflict. Now it is merged and simulated, and ends that burst.
+Before, the wide edit of the first old-base burst was refused as a conflict. In the later runs it was merged and simulated, and ended that burst.
+The rule that merged it [has been removed](semantic-merge-check.md#an-exception-to-a-shared-definition), so it is a conflict again.
 
 Where the time goes in the third run, in seconds:
 

@@ -96,12 +96,23 @@ The contract does not require that. It constrains the routes that one side treat
 
 | rule for a route that both sides change | result |
 |---|---|
-| Always a conflict | About one edit in 20 was refused, and repeating it gave the same text. |
+| Always a conflict | Chosen. About one edit in 20 was refused, and repeating it gave the same text. |
 | The merge may treat it as either side does | A drain hides a colleague's new branch entirely. Rejected. |
 | The same, if the other edit keeps an effect | Two new branches of one list get an order that nobody chose. Rejected. |
 | The same, if the other edit is in an earlier step that an assignment overwrites | Built, and a test refuted it: the search removes the steps that all versions have, so it saw an effect that a later step erased. |
-| The same, if the other edit changes an operation at several uses of a definition | Chosen. Whoever wrote the exception put it before that use. |
+| The same, if the other edit changes an operation at several uses of a definition | Built and removed, see below. The idea: whoever wrote the exception put it before that use. |
 
 The effect is found by a second search, which compares the merge with the side that wins. Fresh seeds of the random test found three faults in the first form: it accepted
-two new branches within the shared definition, an effect on an input that does not exist, and one behind a `prohibit`. Now the exception must have fewer uses, that input no
-uninterpreted condition, and the component no `prohibit`. An effect on a route that a `deny` rule drops still counts. An exception that repeats the base's value still conflicts, as the contract requires.
+two new branches within the shared definition, an effect on an input that does not exist, and one behind a `prohibit`. Then the exception had to have fewer uses, that input no
+uninterpreted condition, and the component no `prohibit`. The random test's oracle had been relaxed to allow the rule, so it could not judge the rule itself.
+
+A review with ten small policies removed it ("Refuse a merge in which an exception hides a shared edit"). It merged these, where `group` has two uses:
+
+| one side | the other side | the merge |
+|---|---|---|
+| drains two prefixes, or two routers, in `group` | prefers one of them before all uses | That one is drained nowhere. The other counted as the edit's effect. |
+| adds a step to `group` | replaces one use by an edited copy | The copy lacks the step. |
+| changes the value of `group` | replaces its only use that no `deny` rule drops | The edit changes no route. |
+
+Nor could a user predict it. The same drain conflicted as a list entry and merged as a branch, and a `prohibit` in an unrelated row turned a merge into a conflict.
+An edit has parts, and no test of "it keeps an effect" knows which of them its author needs. The price is the conflict in the first row.

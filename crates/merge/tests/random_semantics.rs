@@ -106,16 +106,11 @@ fn compute_weight(input: &Input) -> Option<Value> {
     Some(value)
 }
 
-/// `winners` are the sides that may override the other, because that one's edit has an effect for some input.
-fn is_correct(weights @ [base, local, deployed, merged]: [Option<Value>; 4], winners: &[usize]) -> bool {
-    match weights {
+fn is_correct([base, local, deployed, merged]: [Option<Value>; 4]) -> bool {
+    match [base, local, deployed, merged] {
         [Some(base), Some(local), Some(deployed), Some(merged)] => (0..3).all(|digit| {
-            let winners = if local != base && deployed != base { winners } else { &[] };
-            let counts @ [base, local, deployed, merged] =
-                [base, local, deployed, merged].map(|sum| (sum >> (4 * digit)) & 15);
-            (local == deployed && merged == local)
-                || merged + base == local + deployed
-                || winners.iter().any(|&side| counts[side] == merged)
+            let [base, local, deployed, merged] = [base, local, deployed, merged].map(|sum| (sum >> (4 * digit)) & 15);
+            (local == deployed && merged == local) || merged + base == local + deployed
         }),
         _ if local.is_some() == deployed.is_some() => merged.is_some() == local.is_some(),
         // The side that prohibits the route may have added a rule for it, which wins.
@@ -132,28 +127,11 @@ fn check_random_merge(rules: &Rules, [local, deployed, faults]: &[Vec<Edit>; 3],
     if !versions.has_two_edits() || check_merge(versions, &policies[3], None).is_err() {
         return;
     }
-    let compute_results = |policies: &[Policy; 4]| {
-        Vec::from_iter(itertools::iproduct!(0..4, 0..4, 0..=row_count.into(), PREFIXES).map(|(a, b, c, prefix)| {
-            let compute =
-                |policy: &Policy| compute_weight(&Input { program: &policy.program, values: [a, b, c], prefix });
-            ((a, b, c, prefix), policies.each_ref().map(compute))
-        }))
-    };
-    let mut results = compute_results(&policies);
-    results.retain(|&(_, weights)| !is_correct(weights, &[]));
-    if results.is_empty() {
-        return;
-    }
-    // An effect on the component counts even if a `deny` rule then drops the route.
-    let unfiltered = compute_results(&policies.each_ref().map(|policy| {
-        let text = policy.sources.files["a.mr"].as_str().replace("deny link.b == 2", "deny false");
-        compile(&Sources::from_text("a.mr", text)).unwrap()
-    }));
-    let differs_from_merge = |&side: &usize| unfiltered.iter().any(|(_, weights)| weights[side] != weights[3]);
-    let winners = [1, 2].into_iter().filter(differs_from_merge).collect_vec();
-    for (input, weights) in results {
+    for (a, b, c, prefix) in itertools::iproduct!(0..4, 0..4, 0..=row_count.into(), PREFIXES) {
+        let compute = |policy: &Policy| compute_weight(&Input { program: &policy.program, values: [a, b, c], prefix });
+        let weights = policies.each_ref().map(compute);
         let texts = policies.iter().map(|policy| &policy.sources.files["a.mr"]).format("\n\n");
-        assert!(is_correct(weights, &winners), "{input:?}: {weights:?}\n{texts}");
+        assert!(is_correct(weights), "a = {a}, b = {b}, c = {c}, {prefix}: {weights:?}\n{texts}");
     }
 }
 

@@ -571,27 +571,26 @@ fn route_rules_merge_unless_both_sides_change_those_of_one_prefix() {
 }
 
 #[test]
-fn an_edit_of_a_shared_definition_merges_with_an_exception_that_leaves_it_an_effect() {
-    let create_base = |rows: &str| {
-        format!(
-            "let group = if link.d > 500 then set 250 else set 300 let x = if n.b in [9] then set 0 else match n.a {{ {rows} _ => keep }}"
-        )
-    };
-    let (shared, single) = (create_base("1 => group, 2 => group,"), create_base("1 => group,"));
-    let rows = (1..40).map(|row| format!("{row} => group,")).join("\n");
-    let long = create_base(&rows).replace("in [9]", "in [9] or n.c == 1");
-    for (base, exception, is_conflict) in [
-        (&long, ("1 => ", "1 => if link.d == 7 then set 255 else "), false),
-        (&shared, ("1 => ", "1 => if link.d == 7 then set 255 else "), false),
-        (&shared, ("[9]", "[9, 8]"), false),
-        (&shared, ("1 => group", "1 => set 255"), false),
-        // It treats its routes as the base does, so they must get the new value.
-        (&shared, ("1 => ", "1 => if link.d == 7 then set 300 else "), true),
-        (&shared, ("x = ", "x = if n.a < 3 then set 255 else "), true),
-        (&shared, ("group = ", "group = if link.d == 7 then set 255 else "), true),
-        (&single, ("1 => ", "1 => if link.d == 7 then set 255 else "), true),
-    ] {
-        assert_replacements(base, [("set 300", "set 265"), exception], is_conflict);
+fn an_edit_of_a_shared_definition_conflicts_with_an_exception_for_routes_that_it_changes() {
+    let drain = ("group = ", "group = if prefix in [10.1.0.0/16, 10.2.0.0/16] then add 100 else ");
+    let new_value = ("add 10", "add 20");
+    for row_count in [2, 40] {
+        let rows = (1..=row_count).map(|row| format!("{row} => group,")).join("\n");
+        let base = format!("let group = add 10\nlet x = match n.a {{ {rows} _ => keep }}");
+        for (edit, exception, is_conflict) in [
+            // No route to 10.1.0.0/16 would be drained.
+            (drain, ("x = ", "x = if prefix in [10.1.0.0/16] then add 1 else "), true),
+            (drain, ("1 => ", "1 => if prefix in [10.1.0.0/16] then add 1 else "), true),
+            (drain, ("1 => ", "1 => if prefix in [10.3.0.0/16] then add 1 else "), false),
+            (new_value, ("1 => ", "1 => if n.b == 7 then add 1 else "), true),
+            // The copy of the definition lacks the new step.
+            (("add 10", "do { add 10, add 500 }"), ("1 => group", "1 => do { add 10, add 1 }"), true),
+        ] {
+            assert_replacements(&base, [edit, exception], is_conflict);
+        }
+        // The new value would remain only on denied routes.
+        let filtered = format!("{base}\npolicy p = filter(h) {{ deny n.a > 1 }}");
+        assert_replacements(&filtered, [new_value, ("1 => group", "1 => add 1")], true);
     }
 }
 

@@ -120,11 +120,6 @@ impl Sources {
         self.directory.join(Path::new(self.get_file(span).0)).display().to_string()
     }
 
-    /// The path of the span's file within the policy, which is the same in every copy.
-    pub fn get_relative_path(&self, span: Span) -> &str {
-        self.get_file(span).0
-    }
-
     /// The whole text of the span's file.
     pub fn get_file_text(&self, span: Span) -> &str {
         self.get_file(span).1

@@ -15,8 +15,6 @@ pub(super) struct Assumptions<'a> {
     pub(super) prefix_tests: Vec<(PrefixTest<'a>, bool)>,
     /// Junctions that have the value because at least one of their operands has it.
     pub(super) clauses: Vec<(Formula<'a>, bool)>,
-    /// Whether an assumed formula [`Formula::is_approximate`].
-    pub(super) is_approximate: bool,
 }
 
 impl<'a> Assumptions<'a> {
@@ -72,7 +70,6 @@ impl<'a> Assumptions<'a> {
             }
             FormulaKind::Prefix(test) => self.prefix_tests.push((*test, value)),
         }
-        self.is_approximate |= formula.is_approximate();
         self.values.insert(formula.hash, value);
         Some(self)
     }

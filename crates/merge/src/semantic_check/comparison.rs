@@ -24,8 +24,6 @@ pub(super) struct Comparison<'a> {
     pub(super) projection: Projection,
     /// By version.
     pub(super) steps: [Vec<Step<'a>>; 4],
-    /// Whether the rules that all versions have are not joined into uninterpreted ones.
-    pub(super) is_exact: bool,
 }
 
 pub(super) enum Progress {
@@ -46,7 +44,7 @@ fn count_hashes(hashes: [impl Iterator<Item = u64>; 4]) -> HashMap<u64, Counts> 
 
 impl<'a> Comparison<'a> {
     pub(super) fn new(projection: Projection, actions: [Vec<Step<'a>>; 4]) -> Self {
-        let mut comparison = Self { projection, steps: actions, is_exact: false };
+        let mut comparison = Self { projection, steps: actions };
         comparison.replace_steps(Step::push_to);
         comparison
     }
@@ -105,8 +103,7 @@ impl<'a> Comparison<'a> {
             }
             let row_counts =
                 count_hashes(self.steps.each_ref().map(|steps| steps.iter().flat_map(Step::hash_long_rows)));
-            let is_exact = self.is_exact;
-            let is_common_row = |hash| !is_exact && row_counts.get(&hash).is_some_and(|counts| !counts.contains(&0));
+            let is_common_row = |hash| row_counts.get(&hash).is_some_and(|counts| !counts.contains(&0));
             self.replace_steps(|step, steps| {
                 is_converted |= matches!(step.kind, StepKind::Unconverted(..));
                 step.convert_rules(is_common_row).push_to(steps);
@@ -199,7 +196,7 @@ impl<'a> Comparison<'a> {
     /// Replaces consecutive rules that all versions have by one rule with an uninterpreted condition and action.
     fn shorten_chains(&mut self) {
         let mut chains = self.steps.iter().flatten().filter_map(Step::get_chain);
-        if self.is_exact || !chains.any(|chain| !chain.is_shortened && chain.rules.len() > MAX_EXACT_RULE_COUNT) {
+        if !chains.any(|chain| !chain.is_shortened && chain.rules.len() > MAX_EXACT_RULE_COUNT) {
             return;
         }
         let hash_pair = |left: &Rule, right: &Rule| compute_hash((left.compute_hash(), right.compute_hash()));
@@ -265,7 +262,6 @@ impl<'a> Comparison<'a> {
         }
         Ok((!others.is_empty()).then(|| Self {
             projection: self.projection,
-            is_exact: self.is_exact,
             steps: self
                 .steps
                 .each_mut()
@@ -315,7 +311,7 @@ impl<'a> Comparison<'a> {
         let count_others = |indexes: &HashMap<_, SmallVec<_>>| 1 + indexes.get(&None).map_or(0, SmallVec::len);
         (indexes.iter().flatten().map(count_others).sum::<usize>() <= MAX_RECURRING_SIZE).then_some(())?;
         let select_row = |value| {
-            let mut row = Self { steps: Default::default(), ..*self };
+            let mut row = Self { projection: self.projection, steps: Default::default() };
             for ((steps, indexes), selected) in self.steps.iter().zip(&indexes).zip(&mut row.steps) {
                 for (step, indexes) in steps.iter().zip(indexes) {
                     let kept = [None, Some(value)].into_iter().filter_map(|key| indexes.get(&key)).flatten().sorted();

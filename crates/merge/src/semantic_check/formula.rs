@@ -90,12 +90,6 @@ impl<'a> Formula<'a> {
         }
     }
 
-    /// Whether it is uninterpreted, and so counts as independent of formulas that it may depend on. A route can have any members.
-    pub(super) fn is_approximate(&self) -> bool {
-        matches!(self.load_kind(), FormulaKind::In(variable, _) if *variable == self.hash)
-            && !matches!(self.content.source, Some((Condition::RouteHas(..) | Condition::RouteMatches(..), _)))
-    }
-
     /// Returns the variable and the value, if it tests for one value.
     pub(super) fn get_equality(&self) -> Option<(Variable, Value)> {
         let FormulaKind::In(variable, values) = self.load_kind() else { return None };

@@ -13,7 +13,6 @@ mod formula;
 mod intervals;
 mod links;
 mod list_edits;
-mod overrides;
 mod prefixes;
 mod report;
 mod search;
@@ -35,11 +34,10 @@ use metaroute_policy::ir::{Fingerprint, compute_fingerprint};
 use metaroute_policy::{
     Action, Component, DISCARD_TEST, DependencyKind, Diagnostics, Policy, Sources, compile, compile_uncached, memo,
 };
-use overrides::ComponentActions;
 use quick_cache::sync::Cache;
 pub use report::SemanticConflict;
 use report::Violation;
-use search::{Goal, Search, Subject};
+use search::Search;
 use solver::{Budget, BudgetExceeded, Solver};
 use std::sync::{Arc, LazyLock};
 use step::Converter;
@@ -250,15 +248,8 @@ fn find_violation<'a>(
             .chain(discards)
             .chain(operations)
         {
-            let components = component.and_then(|name| find_components(name).into_iter().flatten().collect_array());
-            let actions = components.map(|components: [&Component; 4]| ComponentActions {
-                versions,
-                actions: components.map(get_action),
-                has_symbols: components[MERGED].kind.has_symbols(),
-            });
-            let subject = Subject { comparison, declarations: declarations.clone(), is_extension, component: actions };
-            let mut search = Search::new(&mut solver, &subject, Goal::Violation(scope));
-            if let Some((input, steps)) = search.find_counterexample(subject.comparison.clone())? {
+            let mut search = Search::new(&mut solver, &declarations, is_extension, scope);
+            if let Some((input, steps)) = search.find_counterexample(comparison)? {
                 return Ok(Some(Violation::Route { component, input: input.into(), steps }));
             }
         }
