@@ -74,6 +74,7 @@ as it was then; [the manual](../README.md#documentation) describes it now. [bugs
 - [The stages of a verdict](verdict-stages.md)
 - [The cost of a verdict in a burst](verdict-cost.md)
 - [The critical path of a verdict and of a burst](burst-critical-path.md)
+- [What an edit on an old base costs the controllers](old-base-cost.md)
 - [Spreading and repeating the slices of a verdict](spread-and-repeat.md)
 - [Slices when a few neighbors announce everything](slices-of-a-full-table.md)
 - [Large transfers, and long jobs](transfers-and-overtaking.md)

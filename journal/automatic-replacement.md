@@ -53,7 +53,10 @@ rollouts, when it had several runnable threads, and the best sample counted. We 
 The rule is now the median of five samples of 0.5 s, against a third. An active probe would also measure an idle standby. It was rejected on paper: where 400 workers share a machine,
 probes of 0.2 s every 2 s would keep 40 cores busy, and so sustain the overload that triggered them.
 
-In that run a restarting host also waited for 60 s after the move of a dead one, because the rate was one a minute for a cluster of any size. It is now one in 16 hosts a minute.
+That analysis was half wrong. [The next run](many-workers.md#the-second-run) showed that those machines had half of their core, not a sixth, so neither rule should have named them. The 14% was a worker with little to do.
+The new rule named a host that really ran a sixth of the time within 9 s. Whether the old one would have was not measured there; on one machine it took 27 s.
+
+In the first run a restarting host also waited for 60 s after the move of a dead one, because the rate was one a minute for a cluster of any size. It is now one in 16 hosts a minute.
 
 ## Witnesses
 

@@ -90,7 +90,7 @@ the gain is not the scheduler's alone: the mean worker's busy time fell from 2.9
 | the slowest of 20 | 4.9 | 4.8 | 4.8 | 3.3 | 3 |
 | half; 90%; all of its workers have finished | 3.6; 4.9; 4.9 | 3.9; 4.3; 4.7 | 3.2; 3.7; 4.7 | 2.4; 2.8; 3.2 | |
 | the slowest of 20 on an old base, in two bursts | 7.6; 8.2 | 6.7; 4.7 | 3.9; 3.5 | 3.4; 4.0 | 3 |
-| the same with a worker at a sixth of its speed | | 4.5; 6.4 | 3.3; 4.1 | 3.4; 4.8 | 5 |
+| the same with a worker [at half of its speed](many-workers.md#the-second-run) | | 4.5; 6.4 | 3.3; 4.1 | 3.4; 4.8 | 5 |
 | the same with a worker paused | 8.5 | 10.8 | 5.1 | 6.7 | 5 |
 | the same with the leader killed | | 7.3 | 8.2 | 6.4 | 5 |
 
