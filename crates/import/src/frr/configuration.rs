@@ -154,7 +154,9 @@ impl<'a> Configuration<'a> {
                 continue;
             }
             let group = own_statements.iter().rev().find_map(|statement| match statement.words[..] {
-                ["neighbor", .., "peer-group", group] => statement.mark_parsed(self.neighbors.get_key_value(group)),
+                ["neighbor", _, "peer-group", group] | ["neighbor", _, "interface", .., "peer-group", group] => {
+                    statement.mark_parsed(self.neighbors.get_key_value(group))
+                }
                 _ => None,
             });
             let group_statements = group.map_or(&[][..], |(_, statements)| statements);

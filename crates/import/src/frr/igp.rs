@@ -12,6 +12,7 @@ use std::net::{IpAddr, Ipv4Addr};
 const REFERENCE_BANDWIDTH: f64 = 100_000.0;
 const DEFAULT_BANDWIDTH: f64 = 10_000.0;
 const DEFAULT_ISIS_METRIC: u32 = 10;
+pub(super) const SHUT_DOWN: Status = Status::Ignored("the interface is shut down");
 
 pub(super) struct Address<'a> {
     pub statement: &'a Statement<'a>,
@@ -24,27 +25,59 @@ pub(super) struct Address<'a> {
 /// Yields the addresses of the interfaces that are not shut down.
 pub(super) fn list_addresses<'a>(configuration: &Configuration<'a>) -> impl Iterator<Item = Address<'a>> {
     list_interfaces(configuration).flat_map(|interface| {
-        configuration.list_statements(Block::Interface(interface)).filter_map(move |statement| {
-            let (address, subnet) = match statement.words[..] {
-                ["ip" | "ipv6", "address", address, "peer", subnet, ..] => (address, subnet),
-                ["ip" | "ipv6", "address", subnet, ..] => (subnet.split_once('/')?.0, subnet),
-                _ => return None,
-            };
-            statement.mark_parsed(Some(Address {
-                statement,
-                interface,
-                address: address.parse().ok()?,
-                subnet: subnet.parse::<IpNet>().ok()?.trunc(),
-            }))
-        })
+        let statements = configuration.list_statements(Block::Interface(interface));
+        statements.filter_map(|statement| statement.mark_parsed(parse_address(statement)))
     })
+}
+
+fn parse_address<'a>(statement: &'a Statement<'a>) -> Option<Address<'a>> {
+    let Block::Interface(interface) = statement.block else { return None };
+    let (address, subnet) = match statement.words[..] {
+        ["ip" | "ipv6", "address", address, "peer", subnet, ..] => (address, subnet),
+        ["ip" | "ipv6", "address", subnet, ..] => (subnet.split_once('/')?.0, subnet),
+        _ => return None,
+    };
+    Some(Address {
+        statement,
+        interface,
+        address: address.parse().ok()?,
+        subnet: subnet.parse::<IpNet>().ok()?.trunc(),
+    })
+}
+
+/// The interfaces and subnets of one router, each with whether any interface that has it is not shut down.
+pub(super) struct Attachments<'a> {
+    interfaces: HashMap<&'a str, bool>,
+    subnets: HashMap<IpNet, bool>,
+}
+
+impl<'a> Attachments<'a> {
+    pub(super) fn new(configuration: &Configuration<'a>) -> Self {
+        let mut interfaces: HashMap<_, _> = list_interfaces(configuration).map(|name| (name, true)).collect();
+        let mut subnets = HashMap::default();
+        for (&block, statements) in &configuration.blocks {
+            let Block::Interface(name) = block else { continue };
+            let is_up = *interfaces.entry(name).or_default();
+            for address in statements.iter().filter_map(|statement| parse_address(statement)) {
+                *subnets.entry(address.subnet).or_default() |= is_up;
+            }
+        }
+        Self { interfaces, subnets }
+    }
+
+    /// Whether `neighbor`, an interface or an address, is connected only by interfaces that are shut down.
+    pub(super) fn is_shut_down(&self, neighbor: &str) -> bool {
+        let Ok(address) = neighbor.parse::<IpAddr>() else { return self.interfaces.get(neighbor) == Some(&false) };
+        let subnets = std::iter::successors(Some(IpNet::from(address)), IpNet::supernet);
+        subnets.filter_map(|subnet| self.subnets.get(&subnet)).max() == Some(&false)
+    }
 }
 
 fn list_interfaces<'a>(configuration: &Configuration<'a>) -> impl Iterator<Item = &'a str> {
     configuration.blocks.iter().filter_map(|(&block, statements)| {
         let Block::Interface(name) = block else { return None };
         if configuration.find_value(block, |words| parse_flag(words, &["shutdown"])) == Some(true) {
-            statements.iter().for_each(|statement| statement.mark(Status::Ignored("the interface is shut down")));
+            statements.iter().for_each(|statement| statement.mark(SHUT_DOWN));
             return None;
         }
         Some(name)

@@ -222,9 +222,13 @@ fn convert_routers(
     for (index, (Router { configuration, .. }, route_maps)) in routers.iter().zip(&route_maps).enumerate() {
         let initial_preference = Some(configuration.default_preference).filter(|&own| own != default_preference);
         let reader = SessionReader { configuration, route_maps, well_known_map: &well_known_map, initial_preference };
-        let neighbors = configuration.list_neighbors().into_iter();
-        let neighbors =
-            neighbors.filter_map(|neighbor| Some((read_remote_as(configuration, &neighbor, asn)?, neighbor)));
+        let attachments = igp::Attachments::new(configuration);
+        let (unreachable, neighbors): (Vec<_>, Vec<_>) =
+            configuration.list_neighbors().into_iter().partition(|neighbor| attachments.is_shut_down(neighbor.name));
+        unreachable.iter().for_each(|neighbor| neighbor.mark(igp::SHUT_DOWN));
+        let neighbors = neighbors
+            .into_iter()
+            .filter_map(|neighbor| Some((read_remote_as(configuration, &neighbor, asn)?, neighbor)));
         let (internal, external): (Vec<_>, Vec<_>) = neighbors.partition(|(remote_as, _)| *remote_as == asn);
         for (_, neighbor) in &internal {
             peerings.add_neighbor((index, configuration), neighbor, route_maps, !external.is_empty());

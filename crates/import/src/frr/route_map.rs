@@ -189,14 +189,14 @@ impl<'a> RouteMaps<'a> {
         let mut entry = Entry { statements, ..Entry::default() };
         // A later statement of one kind replaces an earlier one.
         let get_kind = |statement: &&&'a Statement<'a>| {
-            let has_subkind =
-                statement.words.get(1).is_some_and(|word| ["ip", "ipv6", "as-path", "extcommunity"].contains(word));
-            let is_rule = ["match", "set"].contains(&statement.words[0]);
-            statement
-                .words
-                .iter()
-                .take(if is_rule { 2 + usize::from(has_subkind && statement.words.len() > 3) } else { 1 })
-                .collect_vec()
+            let word_count = match statement.words[..] {
+                ["match" | "set", "ip" | "ipv6", ..] => statement.words.len() - 1,
+                ["set", "as-path" | "extcommunity", ..] => 3,
+                ["match" | "set", ..] => 2,
+                ["no", ..] => statement.words.len(),
+                _ => 1,
+            };
+            statement.words.iter().take(word_count).collect_vec()
         };
         statements.iter().for_each(|statement| statement.mark(Status::Ignored("a later statement replaces it")));
         let mut deletions = Vec::new();

@@ -8,8 +8,17 @@ use itertools::Itertools;
 use std::cell::Cell;
 
 /// The words after which a statement has a secret.
-const SECRET_KEYWORDS: [&str; 8] =
-    ["password", "md5", "authentication-key", "key-string", "secret", "area-password", "domain-password", "string"];
+const SECRET_KEYWORDS: [&str; 9] = [
+    "password",
+    "md5",
+    "key",
+    "authentication-key",
+    "key-string",
+    "secret",
+    "area-password",
+    "domain-password",
+    "string",
+];
 
 /// The block that contains a statement. The line that opens a block is its first statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -278,6 +278,30 @@ fn frr_agrees_with_the_import_of_random_route_maps() {
 }
 
 #[test]
+fn neighbor_on_a_shut_down_interface_has_no_session() {
+    let directory = TempDir::new().unwrap();
+    let interfaces = ["192.0.2.1/30\n shutdown", "192.0.2.5/30\n shutdown", "192.0.2.5/30"].into_iter().enumerate();
+    let interfaces = interfaces.map(|(index, text)| format!("interface eth{index}\n ip address {text}\n")).join("");
+    let neighbors =
+        "neighbor 192.0.2.2 remote-as 2\nneighbor eth0 interface remote-as 3\nneighbor 192.0.2.6 remote-as 4";
+    write_file(&directory, "r.conf", format!("{interfaces}router bgp 1\n{neighbors}"));
+    let imported = Imported::new(directory.path());
+    assert_eq!(imported.read_file("routers.csv"), "name,asn\nr,1\nas4,4\n");
+    assert!(
+        imported.read_file("assumptions.csv").contains("neighbor 192.0.2.2 remote-as 2,the interface is shut down")
+    );
+}
+
+#[test]
+fn description_of_a_neighbor_is_no_setting() {
+    let directory = TempDir::new().unwrap();
+    let group = "neighbor OLD peer-group\nneighbor OLD shutdown\nneighbor eth0 interface v6only peer-group OLD";
+    let neighbor = "neighbor 192.0.2.2 remote-as 2\nneighbor 192.0.2.2 description was in peer-group OLD";
+    write_file(&directory, "r.conf", format!("router bgp 1\n{group}\nneighbor eth0 remote-as 3\n{neighbor}"));
+    assert_eq!(Imported::new(directory.path()).read_file("routers.csv"), "name,asn\nr,1\nwas-in-peer-group-OLD,2\n");
+}
+
+#[test]
 fn each_statement_that_is_left_out_is_listed_with_its_line() {
     let lines = [
         ("log syslog", "ignored"),
@@ -285,7 +309,10 @@ fn each_statement_that_is_left_out_is_listed_with_its_line() {
         ("vrf red", "omitted"),
         (" ip route 10.9.0.0/16 blackhole", "omitted"),
         ("exit-vrf", ""),
+        ("interface eth0", ""),
+        (" ipv6 ospf6 authentication key-id 1 hash-algo hmac-sha-256 key hunter2", "ignored"),
         ("ip prefix-list UNUSED permit any", "ignored"),
+        ("ip prefix-list ANY permit any", ""),
         ("bgp as-path access-list PAIR permit _7_8_", "omitted"),
         ("bgp as-path access-list PAIR permit _9_", ""),
         ("bgp community-list expanded FIRST permit ^1:", "approximated"),
@@ -300,6 +327,9 @@ fn each_statement_that_is_left_out_is_listed_with_its_line() {
         (" match ip address prefix-list MISSPELLED", "approximated"),
         ("route-map IN deny 40", "omitted"),
         (" match rpki invalid", "omitted"),
+        ("route-map IN deny 45", "omitted"),
+        (" match ip address prefix-len 24", "omitted"),
+        (" match ip address prefix-list ANY", "omitted"),
         ("route-map IN permit 50", ""),
         ("router bgp 1", ""),
         (" neighbor 192.0.2.2 remote-as 2", ""),
