@@ -21,6 +21,10 @@ With seed 9 of the random test, in most runs, one of two routers with the same a
 lost count, but configuring the aggregate again did not help. FRR 8.4 skips an aggregate if it has already received an equal one. `origin incomplete`, which the
 route map resets, makes the two differ for that comparison.
 
+Seed 21 of the random route maps showed that FRR 8.4 refuses `match metric 0`, while `vtysh` exits with 0. The entry then matched every route, so
+`deny receive route.med > 3` denied none. The export now adds 1, matches 1 and subtracts 1, after a test for the largest MED, where the sum would saturate.
+An outbound `set metric +1` starts from 0 unless the session has `attribute-unchanged med`. The tests now fail if a daemon refuses a line.
+
 ## BIRD
 
 A filter cannot read another prefix, which was the reason for the refusal. A recursive static route can: it follows the best route to its next hop.

@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, HashMap};
 
 /// The largest sequence number of a route map.
 pub(crate) const MAX_ENTRY_COUNT: usize = 65_535;
+/// The line that ends a test for the MED 0.
+pub(crate) const RESTORE_MED: &str = "set metric -1";
 
 /// Why a flowchart has no route map.
 pub(crate) enum Failure {
@@ -113,6 +115,19 @@ impl RouteMapWriter<'_> {
             _ => Entry { is_permit: true, lines, target: Some((next, deferred.clone())) },
         };
         match &chart.nodes[id] {
+            // FRR refuses `match metric 0`, so these entries add 1 for the test. `import` recognizes them.
+            Node::Test { test: Test::Med(0), then, otherwise } => {
+                let steps = [
+                    (&["set metric +1", "on-match next"][..], None),
+                    (&["match metric 1", RESTORE_MED], Some(*then)),
+                    (&[RESTORE_MED], Some(*otherwise)),
+                ];
+                entries.extend(steps.map(|(lines, next)| Entry {
+                    is_permit: true,
+                    lines: lines.iter().map(|&line| line.to_owned()).collect(),
+                    target: next.map(|next| (next, deferred.clone())),
+                }));
+            }
             Node::Test { test, then, otherwise } => {
                 entries.extend([create_jump(vec![self.render_test(test)], *then), create_jump(Vec::new(), *otherwise)])
             }
@@ -154,6 +169,8 @@ impl RouteMapWriter<'_> {
             Change::PreferGlobalNextHop => "set ipv6 next-hop prefer-global".to_owned(),
             Change::SetPreference(value) => format!("set local-preference {value}"),
             Change::SetMed(value) => format!("set metric {value}"),
+            // FRR refuses `set metric +0`.
+            Change::AddMed(0) => return Vec::new(),
             Change::AddMed(value) => format!("set metric +{value}"),
             Change::Prepend(asns) if asns.is_empty() => return Vec::new(),
             Change::Prepend(asns) => format!("set as-path prepend {}", asns.iter().join(" ")),

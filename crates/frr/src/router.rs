@@ -3,7 +3,7 @@
 use crate::flowchart::{ACCEPT, Change, NodeId, REJECT};
 use crate::inventory::Family;
 use crate::lists::Lists;
-use crate::route_map::{Failure, MAX_ENTRY_COUNT, RouteMapWriter};
+use crate::route_map::{Failure, MAX_ENTRY_COUNT, RESTORE_MED, RouteMapWriter};
 use crate::rules::{Builder, Subject};
 use crate::{Context, Refusal, refuse};
 use indexmap::IndexMap;
@@ -179,8 +179,11 @@ impl<'a> Writer<'a> {
         };
         for (direction, keyword) in [(Direction::Receive, "in"), (Direction::Send, "out")] {
             let (builder, start) = (&builders[direction as usize], starts[direction as usize]);
-            settings
-                .push(format!("route-map {} {keyword}", self.define_route_map(direction.as_str(), builder, start)?));
+            let name = self.define_route_map(direction.as_str(), builder, start)?;
+            // Otherwise an outbound `set metric +1` starts from 0.
+            let keeps_med = direction == Direction::Send && self.route_maps[&name].contains(RESTORE_MED);
+            settings.extend(keeps_med.then(|| "attribute-unchanged med".to_owned()));
+            settings.push(format!("route-map {name} {keyword}"));
         }
         settings.extend(self.format_advertisement(&mut builders[1], starts[1])?);
         let limit = network.get_link_attribute(arc, "max_prefixes").and_then(parse_integer);

@@ -353,10 +353,14 @@ impl<'a> Builder<'a> {
                 &format!("an ordering of the MED with a bound above {MAX_TESTED_MED}, because it tests only equality"),
             );
         }
-        let not_smaller =
-            if bound <= u32::MAX.into() { self.chart.add_test(Test::Med(bound), equal, larger) } else { larger };
+        let mut test_equality = |value, then, otherwise| {
+            let node = self.chart.add_test(Test::Med(value), then, otherwise);
+            // The test for 0 adds and subtracts 1, which would change the largest MED.
+            if value == 0 { self.chart.add_test(Test::Med(u32::MAX.into()), otherwise, node) } else { node }
+        };
+        let not_smaller = if bound <= u32::MAX.into() { test_equality(bound, equal, larger) } else { larger };
         let smaller_values = 0..if smaller == larger { 0 } else { bound };
-        Ok(smaller_values.rfold(not_smaller, |next, value| self.chart.add_test(Test::Med(value), smaller, next)))
+        Ok(smaller_values.rfold(not_smaller, |next, value| test_equality(value, smaller, next)))
     }
 
     /// Returns what precedes and follows an AS in the regular expression that tests the component `id`, if that is the AS path

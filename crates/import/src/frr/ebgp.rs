@@ -143,6 +143,12 @@ impl<'a> SessionReader<'a> {
             None => well_known_map.map(|route_map| convert_route_map(lists, direction, route_map, None)).transpose()?,
         });
         if !is_received {
+            let is_med = |arguments: &[&str]| arguments == ["med"];
+            if let Some(setting) = neighbor.find_matching_setting(Some(family), "attribute-unchanged", is_med) {
+                setting
+                    .statement
+                    .mark(Status::Approximated("a sent route has the MED 0, unless its route map sets one"));
+            }
             steps.extend(format_term(&list_unsent_communities(neighbor, family)));
         }
         let terms = if steps.len() > 1 {

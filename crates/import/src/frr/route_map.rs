@@ -8,7 +8,8 @@ use super::lists::{CommunityList, Family, Lists, PrefixList, UNDEFINED};
 use super::statement::{Block, NO_EFFECT, Statement, Status, UNSUPPORTED};
 use foldhash::HashMap;
 use itertools::Itertools;
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cell::RefCell, rc::Rc};
 
 pub(super) enum Match {
     Prefix(Rc<PrefixList>),
@@ -166,8 +167,12 @@ impl<'a> RouteMaps<'a> {
         }
         self.cache.borrow_mut().insert(name, None);
         let sequences = blocks.keys().copied().collect_vec();
-        let entries =
-            blocks.values().enumerate().map(|(index, statements)| self.read_entry(statements, &sequences, index));
+        let mut is_in_zero_test = vec![false; sequences.len()];
+        for index in list_zero_med_tests(blocks) {
+            is_in_zero_test[index..index + 3].fill(true);
+        }
+        let entries = (blocks.values().enumerate())
+            .map(|(index, statements)| self.read_entry(statements, &sequences, index, is_in_zero_test[index]));
         let route_map = Rc::new(RouteMap { name, entries: entries.collect() });
         self.cache.borrow_mut().insert(name, Some(route_map.clone()));
         route_map
@@ -184,8 +189,14 @@ impl<'a> RouteMaps<'a> {
         is_match
     }
 
-    /// Reads the entry at `index` of those with `sequences`.
-    fn read_entry(&self, statements: &'a [&'a Statement<'a>], sequences: &[u32], index: usize) -> Entry<'a> {
+    /// Reads the entry at `index` of those with `sequences`. See [`list_zero_med_tests`] for `is_in_zero_test`.
+    fn read_entry(
+        &self,
+        statements: &'a [&'a Statement<'a>],
+        sequences: &[u32],
+        index: usize,
+        is_in_zero_test: bool,
+    ) -> Entry<'a> {
         let mut entry = Entry { statements, ..Entry::default() };
         // A later statement of one kind replaces an earlier one.
         let get_kind = |statement: &&&'a Statement<'a>| {
@@ -205,6 +216,10 @@ impl<'a> RouteMaps<'a> {
             match statement.words[..] {
                 ["route-map", _, action, _] => entry.is_permit = action == "permit",
                 ["description", ..] => {}
+                ["set", "metric", _] if is_in_zero_test => {}
+                ["match", "metric", _] if is_in_zero_test => {
+                    entry.matches.push((Match::Med(0, self.compares_all_meds), Some(statement)))
+                }
                 ["match", ref words @ ..] => {
                     entry
                         .matches
@@ -283,11 +298,38 @@ impl<'a> RouteMaps<'a> {
                 }
                 Match::Preference(value.parse().ok()?)
             }
-            ["metric", value] => Match::Med(value.parse().ok()?, self.compares_all_meds),
+            ["metric", value] => {
+                if value == "0" {
+                    statement
+                        .mark(Status::Approximated("it matches the MED 0; FRR 8.4 refuses it, and matches any MED"));
+                }
+                Match::Med(value.parse().ok()?, self.compares_all_meds)
+            }
             ["tag", value] => Match::Tag(value.parse().ok()?),
             _ => return None,
         })
     }
+}
+
+/// Returns the first index of each three entries that test for the MED 0 by adding and subtracting 1, as `export frr` does.
+fn list_zero_med_tests(blocks: &BTreeMap<u32, &[&Statement]>) -> Vec<usize> {
+    const RULES: [&[&str]; 3] = [&["set metric +1"], &["match metric 1", "set metric -1"], &["set metric -1"]];
+    let has_rules = |(statements, expected): (&&[&Statement], &[&str])| {
+        let rules = statements[1..].iter().filter(|statement| statement.words[0] != "on-match");
+        statements[0].words[2] == "permit" && rules.map(|own| own.words.join(" ")).eq(expected.iter().copied())
+    };
+    let targets = blocks.values().copied().flatten().filter_map(|statement| match statement.words[..] {
+        ["on-match", "goto", target] | ["continue", target] => target.parse::<u32>().ok(),
+        _ => None,
+    });
+    let targets: BTreeSet<_> = targets.collect();
+    let windows = blocks.iter().tuple_windows();
+    let indexes = windows.positions(|((&start, first), (_, second), (&end, third))| {
+        [first, second, third].into_iter().zip(RULES).all(has_rules)
+            && first.iter().any(|statement| statement.words == ["on-match", "next"])
+            && targets.range(start + 1..=end).next().is_none()
+    });
+    indexes.collect()
 }
 
 fn count_fields(keyword: &str) -> usize {

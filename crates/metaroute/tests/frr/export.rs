@@ -103,6 +103,34 @@ fn write_carrier_policy(directory: &Path, policy: &str, rules: &str) -> (PathBuf
 }
 
 #[test]
+fn frr_agrees_on_conditions_that_tell_the_med_0_from_larger_ones() {
+    let source = r#"attribute router.asn: 1..9
+        external router.asn != 1
+        let path = sequence(router.asn, max_length = 8) as bgp.as_path { originate []  extend keep  send prepend router.asn }
+        let med = distance(max = 4_294_967_295) as bgp.med { originate 0  receive add 0  extend keep }
+        let igp = distance(max = 9) { originate 0  extend add 1 }
+        policy edge = filter(overlay(lex(path, med), over = igp)) {
+          deny receive neighbor.asn == 2 and route.med > 3
+          deny receive neighbor.asn == 3 and route.med == 0
+          deny send neighbor.asn == 4 and route.med < 2
+          deny send neighbor.asn != 4 and route.med == 4_294_967_295
+          discard router.name == "r1" and route.med > 2
+        }"#;
+    let rows = ["", "0", "1", "2", "3", "4", "4294967295"].iter().enumerate();
+    let rows = rows.flat_map(|(index, med)| [2, 3].map(|asn| format!("10.{asn}.{index}.0/24,x{asn},{asn},{med}\n")));
+    let files = NetworkFiles {
+        routers: "name,asn\nr0,1\nr1,1\nx2,2\nx3,3\nx4,4\n".to_owned(),
+        links: "router,neighbor\nr0,r1\nr0,x2\nr0,x3\nr1,x4\n".to_owned(),
+        destinations: format!("prefix,router,as_path,med\n{}", rows.collect::<String>()),
+        ..NetworkFiles::default()
+    };
+    let directory = TempDir::new().unwrap();
+    if can_run_frr() {
+        Comparison::start(&write_file(&directory, "policy.mr", source), &files).assert_agreement();
+    }
+}
+
+#[test]
 fn frr_agrees_on_origin_validation_and_closes_a_session_above_its_limit() {
     let directory = TempDir::new().unwrap();
     let rules = r#"deny receive rpki_invalid("vrps.csv", route.path last)

@@ -112,7 +112,9 @@ impl Router {
     }
 
     pub(crate) fn load_configuration(&self, text: &str) {
-        self.run_tool(&["sh", "-c", "cat > /run/input.conf && vtysh -f /run/input.conf"], text);
+        let output = self.run_tool(&["sh", "-c", "cat > /run/input.conf && vtysh -f /run/input.conf 2>&1"], text);
+        // `vtysh` exits with 0 after a daemon has refused a value.
+        assert!(!output.contains("% Failed to edit") && !output.contains("% Configuration failed"), "{output}\n{text}");
     }
 
     pub(crate) fn read_json(&self, command: &str) -> Value {
