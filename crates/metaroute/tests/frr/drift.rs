@@ -112,6 +112,11 @@ fn other_route_of_a_tie_is_no_drift_and_a_bad_dump_is_an_error() {
     assert_eq!(report["routers"], serde_json::json!([{ "router": "r", "equal_count": 1, "counts": { "tie": 1 } }]));
     let report = run("r.json", &format_dump([(2, "2"), (3, "3 3")])).assert_status(1).parse_json();
     assert_eq!(report["routers"][0]["counts"], serde_json::json!({ "next_hop": 1 }));
+    let dumps = tempfile::TempDir::new().unwrap();
+    write_file(&dumps, "r.json", format_dump([(2, "2"), (3, "3 3")]));
+    write_file(&dumps, "r.old.json", format_dump([(2, "2"); 2]));
+    let output = run_drift((&imported.get_policy(), imported.0.path()), dumps.path()).assert_status(2);
+    assert!(output.stderr.contains("both have the IPv4 routes of r"), "{}", output.stderr);
     assert_eq!(run("r.json", r#"{"routes":{}}"#).assert_status(1).parse_json()["routers"][0]["counts"]["missing"], 2);
     for (name, text, message) in [
         ("r.json", r#"{"warning":"Default BGP instance not found"}"#, "has no `routes`"),

@@ -106,7 +106,19 @@ fn read_dumps(paths: &[PathBuf], network: &Network) -> anyhow::Result<Vec<(Route
         let dump = metaroute_import::read_table_dump(path)?;
         anyhow::Ok((find_router(path, &dump, network)?, dump))
     };
-    paths.chunks(PARALLEL_DUMP_COUNT).flat_map(|paths| paths.par_iter().map(read_dump).collect::<Vec<_>>()).collect()
+    let chunks = paths.chunks(PARALLEL_DUMP_COUNT);
+    let dumps: Vec<_> = chunks.flat_map(|paths| paths.par_iter().map(read_dump).collect::<Vec<_>>()).try_collect()?;
+    // The routes of an outdated dump would hide the drift in another.
+    let mut first_paths = std::collections::HashMap::new();
+    for (path, (router, dump)) in paths.iter().zip(&dumps) {
+        for is_ipv6 in dump.routes.iter().map(|(prefix, _)| prefix.addr().is_ipv6()).dedup().unique() {
+            if let Some(first) = first_paths.insert((*router, is_ipv6), path) {
+                let (version, name) = (if is_ipv6 { 6 } else { 4 }, network.get_router_name(*router));
+                anyhow::bail!("{} and {} both have the IPv{version} routes of {name}", first.display(), path.display());
+            }
+        }
+    }
+    Ok(dumps)
 }
 
 /// Returns the router whose name the file has before some of its extensions, or else the one with the dump's router ID.
