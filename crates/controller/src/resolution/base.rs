@@ -124,6 +124,17 @@ impl Edit {
         Ok(history.read_json(&format_superseded_key(id))?.map(|version| Refusal::Superseded { version }))
     }
 
+    /// Whether only `expected_version` lets the files replace the versions of other authors. Such a rollout needs a version
+    /// even if it changes nothing, because [`Self::check_replacement`] would refuse the author's next one otherwise.
+    pub(super) fn confirms_replacement(&self, history: HistoryReader, newest: u64) -> ApiResult<bool> {
+        let lacks_checkout = (self.policy.is_some() && self.base.policy_checkout.is_none())
+            || (self.inventory.is_some() && self.base.network_checkout.is_none());
+        Ok(lacks_checkout
+            && self.expected_version.is_some()
+            && self.base.base_version.is_none()
+            && self.check_replacement(history, newest, PartKind::Policy)?.is_some())
+    }
+
     /// Refuses files without a base if another author has deployed since this one did, or since the first version.
     /// A rollout that was merged does not count, because its files lacked the changes of others.
     pub(super) fn check_replacement(

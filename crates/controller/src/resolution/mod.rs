@@ -159,7 +159,8 @@ impl Edit {
             is_merged,
             is_unchanged: has_parent_content
                 && summary.inventory_diff.as_ref().is_some_and(InventoryDiff::is_empty)
-                && !summary.changes_assertions(),
+                && !summary.changes_assertions()
+                && !self.confirms_replacement(history, newest)?,
             policy: merged_policy,
             old_policy: old_sources,
             unchecked_merge: (policy.outdated_base.zip(submitted_policy)).map(|(base, submitted)| UncheckedMerge {

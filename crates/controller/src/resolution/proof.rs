@@ -29,7 +29,7 @@ pub(crate) struct MergedEdit {
     pub(super) old_policy: Arc<Sources>,
     /// Whether `policy` differs from what was submitted or restored.
     pub(super) is_merged: bool,
-    /// Whether the result equals its parent, with its assertions.
+    /// Whether the result equals its parent, with its assertions, and confirms no replacement.
     pub(super) is_unchanged: bool,
     /// `None` keeps the newest.
     pub(crate) inventory: Option<Blob>,

@@ -125,6 +125,26 @@ fn a_job_deploys_its_commit_after_a_reset_and_after_a_run_with_other_options() {
 }
 
 #[test]
+fn jobs_continue_after_a_commit_that_only_repeats_an_urgent_change() {
+    let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
+    let original = fs::read_to_string(get_policy("rasmark")).unwrap();
+    let token = cluster.write_file("ci", &cluster.run_command(&[&"token", &"create", &"ci", &"--right=deploy"]).stdout);
+    let write_policy = |comment: &str| cluster.write_file("rasmark.mr", &format!("{original}# {comment}\n"));
+    let run_job = |comment: &str, options: &[&str]| {
+        create_commit(&repository);
+        let options = [&["--token-file", token.to_str().unwrap()], options].concat();
+        let verdict = run_rollout_job(&cluster, ClusterSource::Flag, &repository, &write_policy(comment), &options);
+        verdict["version"].as_u64()
+    };
+    assert_eq!(run_job("First", &[]), Some(2));
+    cluster.run_json(0, &[&"rollout", &write_policy("Urgent"), &"--expect-version=2"]);
+    assert_eq!(run_job("Urgent", &[]), None);
+    assert_eq!(run_job("Urgent", &["--expect-version=3"]), Some(4));
+    assert_eq!(run_job("Urgent", &["--expect-version=4"]), Some(4));
+    assert_eq!(run_job("Next", &[]), Some(5));
+}
+
+#[test]
 fn a_job_deploys_other_generated_files_at_the_same_commit_with_its_message() {
     let (cluster, repository) = (TestCluster::start(), TempDir::new().unwrap());
     cluster.run_json(0, &[&"pull", &"--out", &repository.path()]);
