@@ -67,7 +67,8 @@ requests, and the slowest of a burst. Each column has the same edits. The new bu
 | longest wait of an event | | | 1.1 to 1.2 | 1.1 to 1.2 | 0.4 beside verdicts |
 
 A day of events loads and converges in 106 to 111 s, and the runs ended at 150 s. The goal of 1.5 times is missed: a verdict takes 1.5 to 1.8 times as long beside a new feed, and 2 to 2.7 times after a day.
-The slowest of 20 rollouts is later than before, with and without a feed. Its median is not, so the burst now takes two batches. We have not found which change did that.
+The slowest of 20 rollouts is later than before, with and without a feed. Its median is not, so the burst now takes two batches. One of the 20 edits has no effect. Since such an edit makes no version, it waited until it
+was first in the queue, and so ended the batch. The chain now continues without it. The table precedes that fix.
 
 ## What stands in the way
 

@@ -100,6 +100,38 @@ fn a_burst_of_edits_shares_its_log_entries_and_its_prepare() {
 }
 
 #[test]
+fn an_edit_without_effect_ends_no_batch_and_names_the_version_before_it() {
+    let mut cluster = start_cluster();
+    let committed = cluster.leader.state.get_committed_policy().unwrap();
+    let edits = [("first", 2), ("first", 2), ("second", 3), ("first", 3), ("second", 3), ("third", 4)];
+    let mut versions = BTreeSet::new();
+    for (index, (name, version)) in edits.into_iter().enumerate() {
+        let request = RolloutRequest {
+            request_id: format!("edit-{index}"),
+            policy: add_definitions(&committed, &[name]),
+            base: Base { base_version: Some(1), ..Base::default() },
+            ..RolloutRequest::default()
+        };
+        let submission = Submission::prepare("ada".to_owned(), request, Some(committed.clone())).unwrap();
+        let expected = (VerdictState::Deployed, Some(version), !versions.insert(version));
+        cluster.start_client(
+            move || Request::Write(Write::RollOut(submission.clone().into())),
+            move |_, response| {
+                let Ok(Response::Verdict(verdict)) = response else { panic!("expected a verdict: {response:?}") };
+                assert_eq!((verdict.state, verdict.version, verdict.is_unchanged), expected, "edit {index}");
+            },
+        );
+        // No merge ends before the last edit is queued.
+        cluster.leader.resolve_delay = Duration::from_secs(1);
+        while cluster.leader.state.rollouts.len() <= index {
+            cluster.run_for(Duration::from_millis(1));
+        }
+    }
+    cluster.wait_for_clients();
+    assert_eq!(BTreeSet::from_iter(cluster.active_versions.iter().map(|&(_, version)| version)), [1, 4].into());
+}
+
+#[test]
 fn a_wrong_merge_is_refused_although_its_check_outlasts_its_prepare_or_its_leader() {
     const POLICY: &str = "let drained = [9::/16]\nlet preferred = [8::/16]\nlet unused = [7::/16]\n\
         policy p = distance(max = 999) { originate 0\n\

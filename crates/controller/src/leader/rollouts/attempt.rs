@@ -206,11 +206,19 @@ impl Attempt {
         Some([self.plan_refusal(rollout, context.state.get_active(), reason), record])
     }
 
-    /// Ends a rollout that equals the newest version, once it has passed and that version is deployed.
-    pub(super) fn plan_unchanged(&self, state: &State, rollout: &Rollout) -> Vec<Change> {
-        let is_activating = state.rollouts.iter().any(|other| other.record.is_some());
-        let Some(Ok(verdict)) = self.verdict.clone().filter(|_| !is_activating) else { return Vec::new() };
-        let (base_version, version) = (state.get_committed_version(), Some(state.get_committed_version()));
+    /// Returns the reserved version of the queued parent, if the merge equals that parent and has passed.
+    pub(super) fn find_equal_version(&self, state: &State) -> Option<u64> {
+        let Self { is_unchanged: true, parent: Some(Parent::Queued(parent)), verdict: Some(_), .. } = self else {
+            return None;
+        };
+        let reserved = state.rollouts.iter().rfind(|other| other.get_reserved_sources() == Some(parent.id()))?;
+        reserved.version.filter(|_| self.get_failure().is_none())
+    }
+
+    /// Ends a rollout that equals the deployed `base_version`, once it has passed.
+    pub(super) fn plan_unchanged(&self, state: &State, rollout: &Rollout, base_version: u64) -> Vec<Change> {
+        let Some(Ok(verdict)) = self.verdict.clone() else { return Vec::new() };
+        let version = Some(base_version);
         let mut verdict =
             Verdict { state: VerdictState::Deployed, is_unchanged: true, base_version, version, ..verdict };
         verdict.report.phases.iter_mut().for_each(|phase| phase.version = base_version);

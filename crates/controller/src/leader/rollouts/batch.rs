@@ -43,7 +43,7 @@ impl RolloutQueue {
         let is_reserved =
             |rollout: &&Rollout| rollout.get_reserved_sources() == Some(self.get_attempt(rollout).get_policy().id());
         let (batch, result) = if is_committed {
-            (&reserved[..], plan_deployment(context, &reserved))
+            (&reserved[..], self.plan_deployment(context, &reserved))
         } else if let Some(message) = context.mismatch {
             (verified, Err(WaitReason { message: message.to_owned(), workers: Vec::new() }.into()))
         } else if reserved.is_empty() && chain.is_growing && self.can_delay_batch(context, verified) {
@@ -133,6 +133,18 @@ impl RolloutQueue {
             return Err(WaitReason { message, workers: Vec::new() }.into());
         }
         Ok(context.state.replace_stored_chunks(self.list_commit_changes(context, batch, &phase)))
+    }
+
+    /// Ends `batch` once it is active, and the rollouts without effect that equal one of its versions.
+    fn plan_deployment(&self, context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
+        let mut changes = list_deployment_changes(context, batch)?;
+        for rollout in &context.state.rollouts {
+            let attempt = self.get_attempt(rollout);
+            if let Some(version) = attempt.find_equal_version(context.state) {
+                changes.extend(attempt.plan_unchanged(context.state, rollout, version));
+            }
+        }
+        Ok(changes)
     }
 
     fn list_commit_changes(&self, context: &Context, batch: &[&Rollout], phase: &PhaseReport) -> Vec<Change> {
@@ -229,7 +241,7 @@ fn check_prepared_tables(
     Ok(phase)
 }
 
-fn plan_deployment(context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
+fn list_deployment_changes(context: &Context, batch: &[&Rollout]) -> Result<Vec<Change>, Interruption> {
     let (active, intent) = context.published.zip(context.intent).expect("a committed rollout has written the manifest");
     let totals = collect_acknowledgments(context.workers, active, |status| status.active.as_ref())?;
     let mut changes = Vec::new();

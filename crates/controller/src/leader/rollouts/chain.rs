@@ -111,6 +111,13 @@ impl RolloutQueue {
             // An earlier rollout from the same directory changes the base of this one.
             let has_fixed_base = rollout.list_checkout_ids().all(|id| !checkout_ids.contains(id));
             checkout_ids.extend(rollout.list_checkout_ids());
+            if attempt.find_equal_version(context.state).is_some() {
+                // It ends with the deployment of its batch. No rollout from its directory may lead the chain until then.
+                if chain_length == 0 && rollout.list_checkout_ids().next().is_some() {
+                    (tip, chain_length) = (None, chain_length + 1);
+                }
+                continue;
+            }
             let can_follow = rollout.is_plain_edit() && has_fixed_base;
             let chain_parent = tip.clone().filter(|_| can_follow || chain_length == 0);
             // Any other rollout is verified once before its turn, so that a bad one is refused early.
@@ -148,15 +155,19 @@ impl RolloutQueue {
                 );
                 continue;
             }
+            let is_in_chain = parent.is_some() && chain_parent.is_some();
             if attempt.is_unchanged {
-                // A rollout before it may still give it an effect.
-                if chain_length == 0 && parent.is_some() {
-                    refusals.extend(attempt.plan_unchanged(context.state, rollout));
+                // The chain continues without it. It gets an effect again if a rollout before it fails.
+                if is_in_chain && chain_length > 0 {
+                    continue;
+                }
+                let is_activating = context.state.rollouts.iter().any(|other| other.record.is_some());
+                if is_in_chain && !is_activating {
+                    refusals.extend(attempt.plan_unchanged(context.state, rollout, newest));
                 }
                 (tip, chain_length) = (None, chain_length + 1);
                 continue;
             }
-            let is_in_chain = parent.is_some() && chain_parent.is_some();
             if is_in_chain && planned.len() == chain_length {
                 is_merging = !attempt.has_current_dry_run(context.state);
                 planned.extend((!is_merging).then(|| (rollout, attempt.get_policy().id())));
