@@ -57,3 +57,23 @@ Fewer or compact copies of the bases were not built. A share's tables are 65 MB,
 - **A dense comparison** is scalar. On a provider's full table, an edit that moves a tenth of all routes takes 3.4 s to converge and 8.4 s to compare, of which 2 s are covering classes of other
   shares. No function has over an eighth. With `multipath`, a wide edit costs 1.7 times the plain one, and a quarter of its comparison finds the routers that branch into several zones.
 - **Fixed costs** are about 15% of a small verdict: the copies of the lowered code and of the edges, decoding, the counters of the diff and the warning about ties.
+
+## The whole target on one idle machine
+
+16 workers on 32 cores, in three alternating runs of each build, in multiples of B (7.8 to 9.5 s). "Before" is "Say what inject reports if a worker lacks the events". "After" also has
+[the leader's changes](old-base-cost.md) and [workers without sources](first-version.md). Its burst beside a dead worker includes a wide edit that "before" refused as a merge conflict.
+
+| | before | after | goal |
+|---|--:|--:|--:|
+| `simulate` | 0.79 to 0.95 | 0.73 to 0.79 | 0.55 |
+| one verdict, the median | 0.07 to 0.08 | 0.03 | 0.03 |
+| the slowest of 20 | 1.06 to 1.27 | 0.46 to 0.56 | 0.4 |
+| the same on an old base | 0.71 to 0.97 | 0.33 to 0.37 | 0.4 |
+| the same with a dead worker | 0.95 to 1.12 | 0.92 to 1.20 | 0.8 |
+| the first rollout | 4.9 to 5.6 | 4.2 to 4.9 | 2.5 |
+| one rollout | 0.23 to 0.25 | 0.19 to 0.21 | 0.1 |
+| the slowest of 20 rollouts | 1.19 to 1.28 | 0.82 to 0.91 | 2 |
+| a link fails | 0.11 to 0.12 | 0.10 to 0.11 | 0.08 |
+| a worker is lost | 4.1 to 4.6 | 3.1 to 3.5 | 1.5 |
+| it returns | 1.40 to 1.61 | 0.57 to 0.67 | 1.2 |
+| the largest worker, in GiB | 3.2 to 3.4 | 1.90 to 1.99 | 2 |
