@@ -33,6 +33,16 @@ fn wait_for_simulated_routes(cluster: &TestCluster, policy: &Path) -> String {
     expected["forwarding_digest"].as_str().unwrap().to_owned()
 }
 
+const NEIGHBOR_EXAMPLE: &str = "examples/external-neighbors";
+
+/// Returns a copy of the example's network, and the text of its policy.
+fn copy_neighbor_example() -> (TempDir, String) {
+    let (example, network) = (get_repository_path(NEIGHBOR_EXAMPLE), TempDir::new().unwrap());
+    let files = metaroute_network::NetworkFiles::read(&example).unwrap();
+    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
+    (network, fs::read_to_string(example.join("policy.mr")).unwrap())
+}
+
 #[test]
 fn hierarchy_with_a_route_map_follows_edits_and_refuses_a_cycle() {
     let (network, sources) = (TempDir::new().unwrap(), TempDir::new().unwrap());
@@ -69,10 +79,8 @@ fn hierarchy_with_a_route_map_follows_edits_and_refuses_a_cycle() {
 
 #[test]
 fn gate_proves_stored_never_lines_and_an_edit_closes_a_session() {
-    let (example, network) = (get_repository_path("examples/external-neighbors"), TempDir::new().unwrap());
-    let files = metaroute_network::NetworkFiles::read(&example).unwrap();
-    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
-    let (sources, text) = (TempDir::new().unwrap(), fs::read_to_string(example.join("policy.mr")).unwrap());
+    let example = get_repository_path(NEIGHBOR_EXAMPLE);
+    let (sources, (network, text)) = (TempDir::new().unwrap(), copy_neighbor_example());
     let policy = write_file(&sources, "edge.mr", &text);
     let cluster = TestCluster::start_with_policy(network, &policy, 2);
     let first_digest = wait_for_simulated_routes(&cluster, &policy);
@@ -92,10 +100,7 @@ fn gate_proves_stored_never_lines_and_an_edit_closes_a_session() {
 
 #[test]
 fn never_line_may_name_a_list_that_its_change_adds() {
-    let (example, network) = (get_repository_path("examples/external-neighbors"), TempDir::new().unwrap());
-    let files = metaroute_network::NetworkFiles::read(&example).unwrap();
-    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
-    let (sources, text) = (TempDir::new().unwrap(), fs::read_to_string(example.join("policy.mr")).unwrap());
+    let (sources, (network, text)) = (TempDir::new().unwrap(), copy_neighbor_example());
     let policy = write_file(&sources, "edge.mr", &text);
     let cluster = TestCluster::start_with_policy(network, &policy, 1);
     let (line, unfiltered) = ("never receive prefix in blocked", text + "let blocked = [11.0.0.0/24 exact]\n");
@@ -117,10 +122,7 @@ fn never_line_may_name_a_list_that_its_change_adds() {
 
 #[test]
 fn never_line_that_rests_on_an_rpki_entry_follows_each_refresh() {
-    let (example, network) = (get_repository_path("examples/external-neighbors"), TempDir::new().unwrap());
-    let files = metaroute_network::NetworkFiles::read(&example).unwrap();
-    metaroute_network::write_files(network.path(), files.list_files()).unwrap();
-    let (sources, text) = (TempDir::new().unwrap(), fs::read_to_string(example.join("policy.mr")).unwrap());
+    let (sources, (network, text)) = (TempDir::new().unwrap(), copy_neighbor_example());
     let rule = r#"deny receive rpki_invalid("vrps.csv", route.path last) deny receive"#;
     let policy = write_file(&sources, "edge.mr", text.replacen("deny receive", rule, 1));
     let write_entry =
